@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.Timeliness;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.ExpressionParser;
@@ -204,6 +205,33 @@ class CoarseSlideTest {
         long windowEnd = sendUntilWindowEnd(1);
         base.runForSeconds(5);
         assertAnswer(TOPIC, windowEnd, 0);
+    }
+
+    /** The limit suffices for the current stages of all jobs, but not for the replaced stage as well. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keptStateIsDroppedAtTheMemoryLimit(boolean hasOtherJob) {
+        fixture.requestLookup();
+        fixture.submitJob(createJob(EARLIEST, 0));
+        if (hasOtherJob) {
+            fixture.submitJob(ChainedJobsTest.createReader("merchants", "window_end", "merchant"));
+        }
+        sendUntilWindowEnd(1);
+        for (int card = 2; card < 20_000; card++) {
+            fixture.sendEvent(card, fixture.getTimeMs());
+            base.simulator.runFor(Duration.ofMillis(card % 20 == 0 ? 20 : 0));
+        }
+        long windowEnd = sendUntilWindowEnd(1);
+        fixture.updateJob(createJob(EARLIEST, Integer.MAX_VALUE));
+        base.runForSeconds(6);
+        assertAnswer(TOPIC, windowEnd, 0);
+
+        base.cluster.setMemoryLimit(128 << 10);
+        base.runForSeconds(20);
+
+        assertThat(requestCount(TOPIC)).doesNotContain("count_3m");
+        assertThat(base.getJob(hasOtherJob ? "reader" : "job").state()).isEqualTo(JobState.RUNNING);
+        assertThat(base.getJob("job").timeliness().state()).isEqualTo(Timeliness.State.ON_TIME);
     }
 
     /** Returns the last window end. Its row lacks two events, and their round is open. */

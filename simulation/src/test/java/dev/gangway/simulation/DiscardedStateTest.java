@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.Succession;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.testsupport.KnownIssue;
@@ -156,6 +158,30 @@ class DiscardedStateTest {
                         }));
         assertThat(base.getJob("job").coverage().stream().map(JobStatus.Coverage::untilMs))
                 .isEqualTo(oldSeconds == 0 ? List.of() : List.of(firstRowMs - 1));
+    }
+
+    @Test
+    void readerOfARemovedTopicFollowsThatTopicsSuccessor() {
+        fixture.submitJob(createJob(4));
+        sendEvents(5);
+        base.runForSeconds(2);
+        Runnable restore = base.saveDirectories(base.listShardDirectories(TopicKind.INPUT));
+        sendEvents(3);
+        fixture.updateJob(createJob(0));
+        fixture.submitJob(ChainedJobsTest.createReader("cards", "window_end", "card"));
+        base.runForSeconds(3);
+        int oldRowCount = fixture.readRows("chained").size();
+        restore.run();
+        base.runForSeconds(5);
+
+        assertThat(base.acceptDataLoss().successions())
+                .extracting(Succession::predecessor)
+                .containsExactly("job", "reader");
+        base.runForSeconds(15);
+        assertThat(fixture.readRows("chained.successor-1"))
+                .isNotEmpty()
+                .hasSizeLessThan(oldRowCount)
+                .hasSameSizeAs(fixture.readRows("cards.successor-1"));
     }
 
     @Test

@@ -232,6 +232,12 @@ class JobUpgradeTest {
         assertThat(base.getJob("job").attempt()).isEqualTo(attempt);
         assertThat(base.getJob("job").timeliness().state()).isEqualTo(Timeliness.State.DELAYED);
         assertThat(base.getJob("job").timeliness().cause()).contains("where the rows of its backfill end");
+
+        fixture.submitJob(ChainedJobsTest.createReader("cards", "window_end", "card"));
+        base.runForSeconds(5);
+        assertThat(base.getJob("reader").timeliness().state()).isEqualTo(Timeliness.State.DELAYED);
+        assertThat(base.getJob("reader").timeliness().cause())
+                .contains("depends on job job, which writes no row before");
     }
 
     @Test

@@ -180,6 +180,17 @@ class StatusWarningsTest {
     }
 
     @Test
+    void underReplicatedShardsAreADegradation() {
+        base.submitJob(JOB);
+
+        base.getLogNode(0).killProcess();
+        int shardCount =
+                base.waitUntil(status -> status.underReplicatedShardCount() > 1).underReplicatedShardCount();
+
+        assertThat(listDegradations()).contains(shardCount + " shards are under-replicated");
+    }
+
+    @Test
     void refusedProducersAreNamedAsSuch() {
         base.submitJob(JOB);
         base.startProducer(RecoveryFixture.TOPIC, base.history);

@@ -1,6 +1,7 @@
 package dev.gangway.coordinator.lifecycle;
 
 import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.JobDefinition.Stage;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * answers it. So a replaced stage keeps its state until the first window of its replacement ends.
  */
 public final class LookupWindows {
+    private static final String RECLAIM_REASON = "dropping the state of a replaced stage to free memory";
+
     private LookupWindows() {}
 
     /** Whether {@code stage} is retired, and still answers lookups. */
@@ -63,7 +66,7 @@ public final class LookupWindows {
         });
     }
 
-    /** The retired stages whose state no lookup needs any more. A failure, which may be one of memory, ends them all. */
+    /** The retired stages whose state no lookup needs any more. A failure ends them all. */
     public static List<Stage> listExpiredStages(Job job, List<Job> bootstraps) {
         boolean hasFailed =
                 Stream.concat(Stream.of(job), bootstraps.stream()).anyMatch(other -> other.state() == JobState.FAILED);
@@ -79,6 +82,42 @@ public final class LookupWindows {
                             || job.findCommittedEpoch().watermark() >= windowEnd + window.slideMs();
                 })
                 .toList();
+    }
+
+    /** The jobs that keep state only for lookups on the worker {@code nodeId}, or on any worker if that is null. */
+    public static List<Job> listJobsWithKeptState(Metadata metadata, @Nullable String nodeId) {
+        return metadata.getJobs().stream()
+                .filter(job -> job.findRunningDefinition().stages().stream().anyMatch(LookupWindows::keepsState))
+                .filter(job -> metadata.listCopies(job).stream()
+                        .flatMap(copy -> Stream.ofNullable(copy.findActiveGroup()))
+                        .anyMatch(group ->
+                                nodeId == null || group.countTasksByWorker().containsKey(nodeId)))
+                .toList();
+    }
+
+    /**
+     * Drops the state that {@code jobs} keep for lookups, also during a switch, and restarts them and {@code failedJob}, which has
+     * exceeded the memory limit.
+     */
+    public static void reclaimMemory(Transaction transaction, List<Job> jobs, Job failedJob, long timeMs) {
+        for (Job job : jobs) {
+            transaction.addChange(new Change.DefineJob(job.id(), removeKeptStates(job.definition()), timeMs));
+            Fence.Switch pending = job.fence().pendingSwitch();
+            if (pending != null) {
+                transaction.addChange(new Change.UpdateFence(
+                        job.id(),
+                        job.fence().endWatermark(),
+                        pending.replaceDefinition(removeKeptStates(pending.definition()))));
+            }
+            if (job.id() != failedJob.firstCopyId()) {
+                JobSwitches.restartCopies(transaction, job, RECLAIM_REASON);
+            }
+        }
+        JobSwitches.restartCopies(transaction, failedJob, RECLAIM_REASON);
+    }
+
+    private static JobDefinition removeKeptStates(JobDefinition definition) {
+        return definition.replaceStages(stage -> keepsState(stage) ? stage.replaceLookupWindowEnd(null) : stage);
     }
 
     /** Drops the state of {@code expiredStages}. No row changes, so the attempts that restart need no fence. */

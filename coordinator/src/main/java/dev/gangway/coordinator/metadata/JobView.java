@@ -145,14 +145,24 @@ public interface JobView extends TopicView {
         });
     }
 
-    /** Whether {@code job} is the successor of a backfill, and must not take its end offsets yet. */
+    /** Whether a bootstrap of {@code writer} has yet to write rows to the topic, which may be below the writer's watermark. */
+    default boolean isBootstrappingTopic(Job writer, int topicId) {
+        return !writer.state().hasEnded()
+                && writer.listAllStages().stream()
+                        .anyMatch(stage -> stage.bootstrapping() && stage.outputTopicId() == topicId);
+    }
+
+    /**
+     * Whether {@code job} is a successor that must not start yet. Its input is a removed topic that is being computed again, or it is a
+     * backfill and must not take its end offsets yet.
+     */
     default boolean awaitsWriter(Job job) {
         Job writer = findWriter(job.definition().inputTopicId());
-        return job.spec().source().mode() == JobSpec.Mode.BACKFILL
-                && job.lineage().predecessor() != null
+        return job.lineage().predecessor() != null
                 && job.findCommittedEpoch().checkpoints().isEmpty()
                 && writer != null
-                && isBehindPredecessors(writer);
+                && (isBootstrappingTopic(writer, job.definition().inputTopicId())
+                        || (job.spec().source().mode() == JobSpec.Mode.BACKFILL && isBehindPredecessors(writer)));
     }
 
     /** The append time that the input of {@code job} has reached. That of an output topic follows its writer's watermark. */

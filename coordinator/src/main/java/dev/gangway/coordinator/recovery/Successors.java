@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -116,7 +117,7 @@ public final class Successors {
                             Math.min(first.startMs(), second.startMs()),
                             Math.min(first.maxStartMs(), second.maxStartMs()),
                             first.cause()));
-            for (Job reader : listReaders(metadata, job)) {
+            for (Job reader : listReaders(metadata, job, other -> recomputesRemovedInput(job, startMs, other))) {
                 selectJob(
                         reader,
                         Watermarks.MAX,
@@ -157,7 +158,7 @@ public final class Successors {
             long startMs = replacement.startMs();
             long originalStartMs = metadata.findOriginalJob(job).findFirstStartMs();
             long unreadFromMs = replacement.maxStartMs();
-            for (Job reader : listReaders(metadata, job)) {
+            for (Job reader : listReaders(metadata, job, this::containsJob)) {
                 unreadFromMs = Math.min(
                         unreadFromMs,
                         Math.max(
@@ -246,15 +247,32 @@ public final class Successors {
                 .toList();
     }
 
+    /** Whether a successor of {@code writer} from {@code startMs} on replaces the removed topic that {@code reader} reads. */
+    private boolean recomputesRemovedInput(Job writer, long startMs, Job reader) {
+        JobSpec planned =
+                new SuccessorStart(metadata, writer).planDefinition(startMs).spec();
+        return FormerStages.listRemovals(planned, startMs).stream()
+                .anyMatch(removal -> removal.window()
+                        .outputTopic()
+                        .equals(reader.spec().source().topic()));
+    }
+
+    /** The jobs that read a current output of {@code writer}. */
     public static List<Job> listReaders(Metadata metadata, Job writer) {
+        return listReaders(metadata, writer, reader -> false);
+    }
+
+    /** Includes those readers of a removed topic that match {@code removedTopicFilter}. */
+    private static List<Job> listReaders(Metadata metadata, Job writer, Predicate<Job> removedTopicFilter) {
         return metadata.getJobs().stream()
                 .filter(job -> !job.state().hasEnded())
                 .filter(job -> metadata.findTopic(job.definition().inputTopicId()) != null)
                 .filter(job ->
                         metadata.getTopic(job.definition().inputTopicId()).jobId() == writer.firstCopyId())
                 .filter(job -> writer.definition().removedStages().stream()
-                        .noneMatch(stage ->
-                                stage.outputTopicId() == job.definition().inputTopicId()))
+                                .noneMatch(stage -> stage.outputTopicId()
+                                        == job.definition().inputTopicId())
+                        || removedTopicFilter.test(job))
                 .toList();
     }
 

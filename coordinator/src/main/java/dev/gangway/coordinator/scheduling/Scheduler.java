@@ -6,6 +6,7 @@ import dev.gangway.coordinator.execution.Execution;
 import dev.gangway.coordinator.execution.JobExecutor;
 import dev.gangway.coordinator.lifecycle.JobSteps;
 import dev.gangway.coordinator.lifecycle.JobTransitions;
+import dev.gangway.coordinator.lifecycle.LookupWindows;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
@@ -221,7 +222,7 @@ public final class Scheduler {
             AttemptFailure failure = findFatalFailure(job);
             if (!job.state().hasEnded() && job.progress().visibleWatermark() == Watermarks.MAX) {
                 stopJob(job, JobState.FINISHED, "all input is processed");
-            } else if (failure != null) {
+            } else if (failure != null && !reclaimMemory(job, failure)) {
                 Submission submission = store.getProposed().getRequests().findSubmission(job.id());
                 if (submission == null) {
                     stopJob(job, JobState.FAILED, failure.cause());
@@ -234,6 +235,30 @@ public final class Scheduler {
                 }
             }
         }
+    }
+
+    /** Restarts {@code job} and returns true if state that is kept only for lookups may have caused {@code failure}. */
+    private boolean reclaimMemory(Job job, AttemptFailure failure) {
+        List<Job> jobs = listReclaimableJobs(failure);
+        if (!jobs.isEmpty()) {
+            LOG.warn(
+                    "Job {} restarts without the state of replaced stages: {}",
+                    job.spec().name(),
+                    failure.cause());
+            steps.proposeStep(
+                    job.id(),
+                    "reclaim memory",
+                    () -> transaction -> LookupWindows.reclaimMemory(transaction, jobs, job, clock.getWallClockMs()),
+                    () -> {});
+        }
+        return !jobs.isEmpty();
+    }
+
+    /** The jobs whose state for lookups may have caused {@code failure}. */
+    List<Job> listReclaimableJobs(AttemptFailure failure) {
+        return failure.outOfMemory()
+                ? LookupWindows.listJobsWithKeptState(store.getProposed(), failure.nodeId())
+                : List.of();
     }
 
     private void stopJob(Job job, JobState state, String reason) {

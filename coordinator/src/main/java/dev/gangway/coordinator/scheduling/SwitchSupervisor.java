@@ -364,7 +364,14 @@ public final class SwitchSupervisor {
         AttemptFailure failure = execution == null ? null : execution.getFailure();
         if (failure != null && failure.fatal()) {
             LOG.warn("The added stages of job {} wait: {}", job.spec().name(), failure.cause());
-            return transaction -> StageBootstraps.failBootstrap(transaction, bootstrap, failure.cause());
+            List<Job> reclaimableJobs = scheduler.listReclaimableJobs(failure);
+            return transaction -> {
+                StageBootstraps.failBootstrap(transaction, bootstrap, failure.cause());
+                if (!reclaimableJobs.isEmpty()) {
+                    // The bootstrap continues at this restart of its parent.
+                    LookupWindows.reclaimMemory(transaction, reclaimableJobs, job, nowMs);
+                }
+            };
         } else if (bootstrap.state().occupiesSlots()
                 && !FormerStages.listUnfinishedRemovals(job, bootstrap).isEmpty()
                 && lacksSpace(job)) {

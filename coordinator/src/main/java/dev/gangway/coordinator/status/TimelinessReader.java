@@ -83,16 +83,28 @@ final class TimelinessReader {
                 .getIncidents()
                 .findOpenIncident(Incident.Kind.DELAYED_RESULTS, job.spec().name());
         long startMs = job.definition().startMs();
-        if (live && startMs > nowMs + estimateLogClockOffsetMs() + allowedLagMs) {
-            String cause = "the job writes no row before " + Instant.ofEpochMilli(startMs);
-            return Objects.equals(job.spec().source().decoding().updates().liveFromMs(), startMs)
-                    ? new Timeliness(
-                            State.DELAYED,
-                            lagMs,
-                            allowedLagMs,
-                            open == null ? 0 : Math.max(0, nowMs - open.startMs()),
-                            cause + ", where the rows of its backfill end; new records are late until then")
-                    : new Timeliness(State.NO_DEADLINE, lagMs, allowedLagMs, null, cause);
+        long maxStartMs = nowMs + estimateLogClockOffsetMs() + allowedLagMs;
+        Job continued = findWaitingContinuation(job, maxStartMs);
+        if (live && startMs > maxStartMs && !startsAtContinuation(job)) {
+            return new Timeliness(
+                    State.NO_DEADLINE,
+                    lagMs,
+                    allowedLagMs,
+                    null,
+                    "the job writes no row before " + Instant.ofEpochMilli(startMs));
+        } else if (continued != null) {
+            return new Timeliness(
+                    State.DELAYED,
+                    lagMs,
+                    allowedLagMs,
+                    open == null ? 0 : Math.max(0, nowMs - open.startMs()),
+                    (continued.id() == job.id()
+                                    ? "the job"
+                                    : "the input depends on job "
+                                            + continued.spec().name() + ", which")
+                            + " writes no row before "
+                            + Instant.ofEpochMilli(continued.definition().startMs())
+                            + ", where the rows of its backfill end; new records are late until then");
         } else if (lagMs != null && lagMs <= allowedLagMs) {
             return new Timeliness(State.ON_TIME, lagMs, allowedLagMs, null, "");
         }
@@ -118,6 +130,22 @@ final class TimelinessReader {
                 allowedLagMs,
                 Math.max(0, nowMs - (open == null ? deadlineMs : open.startMs())),
                 fault.isEmpty() ? describeRunningJob(job, metrics) : fault);
+    }
+
+    /** The first continued backfill among {@code job} and its chain of live writers that starts after {@code maxStartMs}. */
+    private @Nullable Job findWaitingContinuation(@Nullable Job job, long maxStartMs) {
+        if (job == null || job.state().hasEnded() || job.spec().source().mode() == JobSpec.Mode.BACKFILL) {
+            return null;
+        }
+        return startsAtContinuation(job) && job.definition().startMs() > maxStartMs
+                ? job
+                : findWaitingContinuation(findWriter(job), maxStartMs);
+    }
+
+    private static boolean startsAtContinuation(Job job) {
+        return Objects.equals(
+                job.spec().source().decoding().updates().liveFromMs(),
+                job.definition().startMs());
     }
 
     /** Whether a new job has yet to catch up for the first time, and no fault explains that. */

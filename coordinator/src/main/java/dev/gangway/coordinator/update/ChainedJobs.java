@@ -23,11 +23,7 @@ public final class ChainedJobs {
                             + " has corrections, whose timestamps are not in order, so a job cannot read it");
         }
         Job writer = metadata.findJob(input.jobId());
-        if (writer != null
-                && !writer.state().hasEnded()
-                && writer.listAllStages().stream()
-                        .anyMatch(stage -> stage.bootstrapping()
-                                && stage.outputTopicId() == input.info().id())) {
+        if (writer != null && metadata.isBootstrappingTopic(writer, input.info().id())) {
             throw new AdminException(
                     AdminError.Kind.CONFLICT,
                     "source.topic: job " + writer.spec().name() + " is still computing "

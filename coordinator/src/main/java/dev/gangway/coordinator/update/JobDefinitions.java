@@ -44,6 +44,10 @@ public final class JobDefinitions {
     }
 
     public static JobDefinition defineJob(Transaction transaction, long jobId, JobSpec spec, long startMs) {
+        Topic input = transaction.getMetadata().findTopic(spec.source().topic());
+        if (input != null) {
+            ChainedJobs.requireReadable(transaction.getMetadata(), input);
+        }
         return defineJob(transaction, jobId, spec, startMs, stageId -> false);
     }
 
@@ -57,7 +61,6 @@ public final class JobDefinitions {
                     "source.topic: " + spec.source().topic()
                             + " does not exist; create it with 'gangway topic create'");
         }
-        ChainedJobs.requireReadable(transaction.getMetadata(), input);
         if (input.schema() == null) {
             transaction.addChange(new Change.PutTopic(input.replaceSchema(OutputSchemas.getInputSchema(spec))));
         }

@@ -71,6 +71,7 @@ class DashboardBrowserTest {
 
             assertThat(browser.waitForValue(VERDICT, "card-velocity: Results are on time"))
                     .contains("Warning: log-1 is catching up");
+            assertThat(browser.evaluateScript(TEXT)).contains("1 under-replicated");
             assertThat(browser.evaluateScript("document.getElementById('verdict').className"))
                     .isEqualTo("panel warning");
         }
