@@ -34,6 +34,9 @@ class Recordings:
     def list_java_options(self, name: str) -> list[str]:
         """A process that exits writes NAME.jfr."""
         return [
+            # By default, event times assume the processor's nominal frequency, and can drift by 2 ms in each second.
+            "-XX:+UnlockExperimentalVMOptions",
+            "-XX:-UseFastUnorderedTimeStamps",
             f"-XX:FlightRecorderOptions:repository={self.directory},memorysize=2m",
             f"-XX:StartFlightRecording:settings={self.directory}/trace.jfc,filename={self.directory}/{name}.jfr",
             "-Xlog:jfr+startup=off",
