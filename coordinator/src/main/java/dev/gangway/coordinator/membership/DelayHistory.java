@@ -39,6 +39,12 @@ final class DelayHistory {
                 && Arrays.stream(delaysMs).filter(delayMs -> delayMs < limitMs).count() <= delaysMs.length / 3;
     }
 
+    /** The samples after {@code startMs}, newest first, in whole ms. */
+    String formatDelays(long startMs) {
+        return Arrays.toString(
+                Arrays.stream(listDelaysMs(startMs, 0)).mapToLong(Math::round).toArray());
+    }
+
     private double[] listDelaysMs(long startMs, int minCount) {
         double[] delaysMs = new double[samples.size()];
         int count = 0;

@@ -25,6 +25,7 @@ public final class LogSession extends Session {
     private long lastSlowMs;
     private final ThroughputHistory storedBytes = new ThroughputHistory();
     private final ThroughputHistory readBytes = new ThroughputHistory();
+    private final TailDelay tailDelay = new TailDelay();
 
     LogSession(NodeConnection connection, NodeMessage.RegisterLogNode registration, long nowMs) {
         super(connection, registration.nodeId(), registration.incarnation(), registration.host(), nowMs);
@@ -95,6 +96,10 @@ public final class LogSession extends Session {
     /** Whether the node has stored more than usual since {@code startMs}, or with {@code countsReads} served more. */
     boolean isAboveUsualRate(long startMs, boolean countsReads) {
         return storedBytes.isAboveUsualRate(startMs) || (countsReads && readBytes.isAboveUsualRate(startMs));
+    }
+
+    TailDelay getTailDelay() {
+        return tailDelay;
     }
 
     boolean isLeader() {

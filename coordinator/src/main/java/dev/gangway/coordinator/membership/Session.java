@@ -144,6 +144,10 @@ public abstract sealed class Session permits WorkerSession, LogSession {
         workDelayMs = delayMs;
     }
 
+    final long getWorkDelayMs() {
+        return workDelayMs;
+    }
+
     /** A probe meets on average half of a pause, but the gap between two messages contains all of it. */
     final void recordMessageGap(long gapMs) {
         longestGapMs = Math.max(longestGapMs, gapMs);

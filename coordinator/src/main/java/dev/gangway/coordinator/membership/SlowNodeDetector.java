@@ -1,6 +1,7 @@
 package dev.gangway.coordinator.membership;
 
 import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.runtime.ProcessUsage;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -135,11 +136,15 @@ public final class SlowNodeDetector {
 
     private void excludeNode(Session node, Collection<? extends Session> peers) {
         long startMs = clock.getTimeMs() - MIN_PERIOD_MS;
+        ProcessUsage usage = node.getUsage();
         LOG.info(
-                "Node {} is slow: delayMs={} medianDelayMs={}",
+                "Node {} is slow: delayMs={} medianDelayMs={} workDelayMs={} usage={} recentDelaysMs={}",
                 node.getNodeId(),
                 Math.round(node.getDelays().computeMeanMs(startMs)),
-                Math.round(computeMedianMs(peers, startMs)));
+                Math.round(computeMedianMs(peers, startMs)),
+                node.getWorkDelayMs(),
+                usage,
+                node.getDelays().formatDelays(clock.getTimeMs() - 4 * MIN_PERIOD_MS));
         exclusions.recordFault(node.getNodeId(), Exclusions.Fault.BLOCKING, CAUSE);
     }
 
