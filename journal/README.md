@@ -184,6 +184,7 @@ The [manual](../README.md) describes the present.
 - [release-0.2.0-operators](measurements/release-0.2.0-operators.md): Measurements up to release 0.2.0: the operators.
 - [weeks](measurements/weeks.md): Soak runs of release 0.6.0, and the counters that could overflow.
 - [where-the-time-goes](measurements/where-the-time-goes.md): Each phase of a barrier on 150 hosts, beside its limit.
+- [full-size-0.7.0](measurements/full-size-0.7.0.md): Latency, drains and faults on 45 hosts, before and after the speed work.
 - [release-0.2.0-soak](measurements/release-0.2.0-soak.md): Measurements up to release 0.2.0: soak runs.
 - [main-job-on-one-host](measurements/main-job-on-one-host.md): Latency and CPU against release 0.5.0 on 8 and 150 workers, and what limits the rate.
 - [recovery-on-one-host](measurements/recovery-on-one-host.md): Stalls, restores and drains at 50 and 150 workers, and where their time goes.
