@@ -39,6 +39,7 @@ class DrainTest {
 
     @Test
     void balancingWaitsForTheDrainAndThenFiveMinutesForItsRepetition() {
+        cluster.behavior.busyRatio = 0.6;
         startJob(DRAIN_MS, 8);
         cluster.addWorker(8);
         cluster.runForMs(DRAIN_MS);

@@ -69,6 +69,7 @@ public final class AttemptMetrics {
     private final RecentSamples commitLatenciesUs;
     private final RecentSamples outputLatenciesMs;
     private final RecentSamples slowestMembers;
+    private final RecentSamples maxBusyPercents;
     private final RecentMaximum recentProgressGapsMs;
     private final RecentMaximum recentIdleLagsMs;
     private long emittedWatermark = Watermarks.MIN;
@@ -82,6 +83,7 @@ public final class AttemptMetrics {
         commitLatenciesUs = new RecentSamples(clock);
         outputLatenciesMs = new RecentSamples(clock);
         slowestMembers = new RecentSamples(clock);
+        maxBusyPercents = new RecentSamples(clock);
         recentIdleLagsMs = new RecentMaximum(clock, IDLE_LAG_PERIOD_MS);
         recentProgressGapsMs = new RecentMaximum(clock, RECENT_PERIOD_MS);
     }
@@ -226,7 +228,14 @@ public final class AttemptMetrics {
         Double recordsPerSecond = memberIndex == 0 ? combineRates(Sample::recordsPerSecond, Double::sum) : null;
         if (recordsPerSecond != null) {
             barrierInterval.recordRate(recordsPerSecond);
+            maxBusyPercents.addSample(Math.round(100 * requireNonNull(combineRates(Sample::busyRatio, Math::max))));
         }
+    }
+
+    /** The busiest member's share of time in operators, as the median of the last 10 s; 0 without samples. */
+    public double computeMaxBusyRatio() {
+        long[] percents = maxBusyPercents.toSortedArray();
+        return percents.length == 0 ? 0 : (double) percents[percents.length / 2] / 100;
     }
 
     /** How far the committed watermark may trail because the job recently had no rows pending, and so committed rarely. */

@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,6 +62,8 @@ public final class Exclusions {
     private final Map<String, LastFault> lastFaults = new TreeMap<>();
     /** By excluded worker, the id of a copy that has run out of memory without it. */
     private final Map<String, Long> dependentCopyIds = new TreeMap<>();
+
+    private final Set<Long> outOfMemoryCopyIds = new TreeSet<>();
 
     /** An exclusion does not end while {@code isStillFaulty} is true for its node id. {@code exclusionListener} runs as a task after each new one. */
     Exclusions(LeaderClock clock, MetadataStore store, Predicate<String> isStillFaulty, Runnable exclusionListener) {
@@ -119,12 +123,22 @@ public final class Exclusions {
 
     /** Each excluded worker may have tasks again until its next fault, or until the copy stops. */
     public void recordMemoryShortage(long copyId) {
+        outOfMemoryCopyIds.add(copyId);
         exclusions.keySet().stream().filter(this::isExcluded).forEach(nodeId -> dependentCopyIds.put(nodeId, copyId));
     }
 
     public boolean isMemoryNeeded(String nodeId) {
         Long copyId = dependentCopyIds.get(nodeId);
-        Job copy = copyId == null ? null : store.getProposed().findJob(copyId);
+        return copyId != null && needsSlots(copyId);
+    }
+
+    /** Whether a copy that still needs slots has run out of memory. */
+    public boolean hasMemoryShortage() {
+        return outOfMemoryCopyIds.stream().anyMatch(this::needsSlots);
+    }
+
+    private boolean needsSlots(long copyId) {
+        Job copy = store.getProposed().findJob(copyId);
         return copy != null && copy.needsSlots();
     }
 
@@ -151,6 +165,7 @@ public final class Exclusions {
         exclusions.values().removeIf(exclusion -> nowMs - exclusion.endMs() > SCORE_RESET_MS);
         lastFaults.keySet().retainAll(exclusions.keySet());
         dependentCopyIds.keySet().retainAll(exclusions.keySet());
+        outOfMemoryCopyIds.removeIf(copyId -> !needsSlots(copyId));
         long minEndMs = nowMs + 4 * CHECK_INTERVAL_MS;
         exclusions.replaceAll(
                 (nodeId, exclusion) -> isExcluded(nodeId) && exclusion.endMs() < minEndMs && isStillFaulty.test(nodeId)

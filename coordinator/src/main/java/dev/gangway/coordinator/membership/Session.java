@@ -39,6 +39,11 @@ public abstract sealed class Session permits WorkerSession, LogSession {
         return usage;
     }
 
+    /** 0 until the node has reported its usage. */
+    public final double getBusiestThreadRatio() {
+        return usage == null ? 0 : usage.busiestThreadRatio();
+    }
+
     final void setUsage(ProcessUsage usage) {
         this.usage = usage;
     }

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.membership;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.runtime.ProcessUsage;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -52,11 +53,19 @@ public final class SlowNodeDetector {
     private static final Role WORKER =
             new Role(List.of(new Threshold(50, 12_000), new Threshold(100, MIN_PERIOD_MS)), 223);
 
+    /** For this long, each restart for a slow worker doubles the next one's period. See journal/decisions/paying-restarts.md. */
+    private static final long RESTART_MEMORY_MS = 600_000;
+
+    private static final int MAX_PERIOD_DOUBLINGS = 3;
+
     private final LeaderClock clock;
     private final Collection<WorkerSession> workers;
     private final Collection<LogSession> logNodes;
     private final Exclusions exclusions;
+    private final TailDelays tailDelays;
+    private final StarvedHosts starvedHosts;
     private final Consumer<List<String>> slowWorkerListener;
+    private final ArrayDeque<Long> restartTimesMs = new ArrayDeque<>();
 
     /** The collections are live views. {@code slowWorkerListener} receives the ids of newly excluded workers. */
     SlowNodeDetector(
@@ -64,11 +73,15 @@ public final class SlowNodeDetector {
             Collection<WorkerSession> workers,
             Collection<LogSession> logNodes,
             Exclusions exclusions,
+            TailDelays tailDelays,
+            StarvedHosts starvedHosts,
             Consumer<List<String>> slowWorkerListener) {
         this.clock = clock;
         this.workers = workers;
         this.logNodes = logNodes;
         this.exclusions = exclusions;
+        this.tailDelays = tailDelays;
+        this.starvedHosts = starvedHosts;
         this.slowWorkerListener = slowWorkerListener;
         clock.schedulePeriodicTask(LOG_NODE.probeIntervalMs(), this::checkLogNodes);
         clock.schedulePeriodicTask(WORKER.probeIntervalMs(), this::checkWorkers);
@@ -79,6 +92,12 @@ public final class SlowNodeDetector {
         long startMs = clock.getTimeMs() - DelayHistory.PERIOD_MS;
         double medianMs = computeMedianMs(node instanceof LogSession ? logNodes : workers, startMs);
         return node.getDelays().computeMeanMs(startMs) > LAG_FACTOR * medianMs + LAG_MARGIN_MS;
+    }
+
+    /** Whether the median log node is slow. Shards that moved would then only move the overload. */
+    public boolean isLogOverloaded() {
+        return computeMedianMs(logNodes, clock.getTimeMs() - DelayHistory.PERIOD_MS)
+                >= LOG_NODE.thresholds().get(0).limitMs();
     }
 
     /** A job on {@code jobWorkers} is draining a backlog, which takes all the capacity that they and the log have. */
@@ -107,6 +126,7 @@ public final class SlowNodeDetector {
         for (LogSession node : listSlowNodes(logNodes, LOG_NODE)) {
             if (node.isLeader() && mayExcludeNode(logNodes)) {
                 excludeNode(node, logNodes);
+                tailDelays.recordDemotion(node, node.getDelays().computeMeanMs(clock.getTimeMs() - MIN_PERIOD_MS));
             }
         }
     }
@@ -117,7 +137,7 @@ public final class SlowNodeDetector {
                 .toList();
         probed.forEach(WorkerSession::sampleWorkDelay);
         Session.sendProbeUnlessPending(probed, clock.getNanoTime());
-        List<WorkerSession> slow = listSlowNodes(probed, WORKER);
+        List<WorkerSession> slow = listSlowNodes(probed, createWorkerRole());
         List<String> slowHosts = slow.stream()
                 .filter(worker -> !worker.getLiveness().isWarmingUp(clock.getTimeMs()))
                 .map(Session::getHost)
@@ -127,11 +147,27 @@ public final class SlowNodeDetector {
             List<WorkerSession> selected = probed.stream()
                     .filter(worker -> slowHosts.contains(worker.getHost())
                             && (slow.contains(worker)
-                                    || (!exclusions.isExcluded(worker.getNodeId()) && isLagging(worker))))
+                                    || (!exclusions.isExcluded(worker.getNodeId())
+                                            && (isLagging(worker) || starvedHosts.isStarved(worker.getHost())))))
                     .toList();
+            if (selected.stream().anyMatch(WorkerSession::isBusy)) {
+                restartTimesMs.add(clock.getTimeMs());
+            }
             selected.forEach(worker -> excludeNode(worker, probed));
             slowWorkerListener.accept(selected.stream().map(Session::getNodeId).toList());
         }
+    }
+
+    /** If workers turn slow one after another, most of those periods are short, and end before a restart has paid. */
+    private Role createWorkerRole() {
+        restartTimesMs.removeIf(timeMs -> clock.getTimeMs() - timeMs >= RESTART_MEMORY_MS);
+        long minPeriodMs = MIN_PERIOD_MS << Math.min(MAX_PERIOD_DOUBLINGS, restartTimesMs.size());
+        return new Role(
+                WORKER.thresholds().stream()
+                        .map(threshold ->
+                                new Threshold(threshold.limitMs(), Math.max(minPeriodMs, threshold.periodMs())))
+                        .toList(),
+                WORKER.probeIntervalMs());
     }
 
     private void excludeNode(Session node, Collection<? extends Session> peers) {

@@ -16,6 +16,8 @@ final class TailDelay {
     private final ArrayDeque<Interval> intervals = new ArrayDeque<>();
     private double minRoundTripMs = Double.POSITIVE_INFINITY;
     private double maxRoundTripMs;
+    private double jitterMs = Double.NaN;
+    private double stealRatio = Double.NaN;
 
     void addRoundTrip(double roundTripMs) {
         minRoundTripMs = Math.min(minRoundTripMs, roundTripMs);
@@ -23,28 +25,28 @@ final class TailDelay {
     }
 
     /** The shortest round trip is the node's distance from the coordinator, which no row travels. */
-    void endInterval(double stealRatio) {
-        intervals.add(new Interval(Math.max(0, maxRoundTripMs - minRoundTripMs), stealRatio));
-        if (intervals.size() > INTERVAL_COUNT) {
-            intervals.remove();
-        }
+    void endInterval(double intervalStealRatio) {
+        intervals.add(new Interval(Math.max(0, maxRoundTripMs - minRoundTripMs), intervalStealRatio));
         minRoundTripMs = Double.POSITIVE_INFINITY;
         maxRoundTripMs = 0;
+        if (intervals.size() == INTERVAL_COUNT) {
+            jitterMs = computeMedian(Interval::jitterMs);
+            stealRatio = computeMedian(Interval::stealRatio);
+            intervals.remove();
+        }
     }
 
     /** NaN until {@link #INTERVAL_COUNT} intervals have ended. */
-    double computeJitterMs() {
-        return computeMedian(Interval::jitterMs);
+    double getJitterMs() {
+        return jitterMs;
     }
 
     /** NaN until {@link #INTERVAL_COUNT} intervals have ended. */
-    double computeStealRatio() {
-        return computeMedian(Interval::stealRatio);
+    double getStealRatio() {
+        return stealRatio;
     }
 
     private double computeMedian(ToDoubleFunction<Interval> figure) {
-        return intervals.size() < INTERVAL_COUNT
-                ? Double.NaN
-                : intervals.stream().mapToDouble(figure).sorted().toArray()[(INTERVAL_COUNT - 1) / 2];
+        return intervals.stream().mapToDouble(figure).sorted().toArray()[(INTERVAL_COUNT - 1) / 2];
     }
 }

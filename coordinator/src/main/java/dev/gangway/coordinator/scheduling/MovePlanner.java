@@ -11,6 +11,7 @@ import dev.gangway.coordinator.execution.JobExecutor;
 import dev.gangway.coordinator.membership.Exclusions;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.Session;
+import dev.gangway.coordinator.membership.SlowNodeDetector;
 import dev.gangway.coordinator.membership.WorkerSession;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
@@ -60,6 +61,12 @@ public final class MovePlanner {
     /** Between two moves of one job that only balance it or move its relays. A restart delays about 1.5 s of rows, which is then 0.5% of them. */
     private static final long OPTIONAL_MOVE_INTERVAL_MS = 300_000;
 
+    /** For this long after a worker was slow, its next fault would undo a move that balances the load. */
+    private static final long SLOW_WORKER_MEMORY_MS = 1_800_000;
+
+    /** Below this share of time in operators, no barrier queues at a member, so an even load gains only a part of one pass. */
+    private static final double MIN_BUSY_RATIO_TO_BALANCE = 0.5;
+
     private static final long ORPHAN_DELAY_MS = 5_000;
 
     private final LeaderClock clock;
@@ -68,6 +75,7 @@ public final class MovePlanner {
     private final JobExecutor executor;
     private final WorkerPool pool;
     private final StarvedRelays starvedRelays;
+    private final HostEvictions hostEvictions;
     private final RecentMaximum recentWorkerCounts;
     private final Map<Long, PlannedMove> movesByJobId = new TreeMap<>();
     /** Attempts that were balanced, and that only an added worker gives a reason to balance again. */
@@ -76,6 +84,7 @@ public final class MovePlanner {
     /** By job, the time of its last optional move, for {@link #OPTIONAL_MOVE_INTERVAL_MS}. */
     private final Map<Long, Long> optionalMoveTimesMs = new TreeMap<>();
 
+    private long lastSlowWorkerMs = -SLOW_WORKER_MEMORY_MS;
     private long preloadStartMs;
     private @Nullable PlanInput plannedInput;
     private Map<Long, TaskGroup> plannedTargets = Map.of();
@@ -97,6 +106,7 @@ public final class MovePlanner {
         this.executor = executor;
         pool = new WorkerPool(membership);
         starvedRelays = new StarvedRelays(clock, membership);
+        hostEvictions = new HostEvictions(clock, membership.getStarvedHosts(), pool);
         recentWorkerCounts = new RecentMaximum(clock, WORKER_RETURN_PERIOD_MS);
         clock.schedulePeriodicTask(CHECK_INTERVAL_MS, this::planMoves);
         clock.scheduleMs(ORPHAN_DELAY_MS, this::endOrphanedPreloads);
@@ -142,6 +152,7 @@ public final class MovePlanner {
     private void planMoves() {
         movesByJobId.forEach((jobId, move) -> move.advancePreloads(
                 membership.getWorkers(), store.getCommitted().getJob(jobId)));
+        membership.getStarvedHosts().setFrozen(!movesByJobId.isEmpty());
         Metadata metadata = store.getProposed();
         List<Job> runningJobs = metadata.getCopies().stream()
                 .filter(job -> job.state().occupiesSlots())
@@ -149,6 +160,9 @@ public final class MovePlanner {
         List<WorkerSlots> workers = pool.listUsableWorkers(metadata);
         Map<Long, Integer> allocation = WorkerPool.allocateSlots(metadata, workers);
         optionalMoveTimesMs.values().removeIf(timeMs -> clock.getTimeMs() - timeMs >= OPTIONAL_MOVE_INTERVAL_MS);
+        if (hasSlowWorker(metadata)) {
+            lastSlowWorkerMs = clock.getTimeMs();
+        }
         Set<Long> blockedIds = runningJobs.stream()
                 .filter(job -> isBlocked(job, workers, allocation))
                 .map(Job::firstCopyId)
@@ -158,7 +172,10 @@ public final class MovePlanner {
                 || !runningJobs.stream().allMatch(job -> blockedIds.contains(job.firstCopyId()) || isSteady(job))) {
             return;
         }
-        recentWorkerCounts.addValue(workers.size());
+        recentWorkerCounts.addValue(pool.listAcceptableWorkers(metadata).size());
+        if (evictStarvedHosts(runningJobs)) {
+            return;
+        }
         if (metadata.getJobs().stream()
                 .anyMatch(job ->
                         metadata.listCopies(job).stream().anyMatch(copy -> allocation.getOrDefault(copy.id(), 0) > 0)
@@ -286,14 +303,38 @@ public final class MovePlanner {
         return group != null && findUnusableWorker(group, workers) != null;
     }
 
+    private boolean hasSlowWorker(Metadata metadata) {
+        return !membership.getStarvedHosts().listStarvedHosts().isEmpty()
+                || metadata.getExclusions().stream()
+                        .anyMatch(exclusion -> exclusion.cause().equals(SlowNodeDetector.CAUSE)
+                                && metadata.findWorker(exclusion.nodeId()) != null);
+    }
+
+    /** Returns whether it has evicted a host. A job that has read no record needs no recovery first. */
+    private boolean evictStarvedHosts(List<Job> runningJobs) {
+        List<Job> loadedJobs = runningJobs.stream()
+                .filter(job -> job.progress().counts().countRecords() > 0)
+                .toList();
+        boolean evicted = movesByJobId.isEmpty()
+                && loadedJobs.stream().allMatch(this::mayMoveForSpeed)
+                && hostEvictions.evictHosts(store.getProposed(), !loadedJobs.isEmpty());
+        if (evicted) {
+            loadedJobs.forEach(job -> optionalMoveTimesMs.put(job.id(), clock.getTimeMs()));
+        }
+        return evicted;
+    }
+
+    private boolean mayMoveForSpeed(Job job) {
+        Execution execution = executor.findExecution(job);
+        return execution != null && isSteady(job) && hasRecovered(execution) && execution.countRestoringMembers() == 0;
+    }
+
     /** Returns whether it has restarted the job. No key group moves, so nothing is preloaded. */
     private boolean moveStarvedRelays(Job job) {
         Execution execution = executor.findExecution(job);
         if (execution == null
-                || !isSteady(job)
-                || !hasRecovered(execution)
+                || !mayMoveForSpeed(job)
                 || optionalMoveTimesMs.containsKey(job.id())
-                || execution.countRestoringMembers() > 0
                 || !mayInterruptCopy(job.id())) {
             return false;
         }
@@ -386,6 +427,13 @@ public final class MovePlanner {
         return moveMs == null || membership.getTimeSinceWorkerJoinMs() < clock.getTimeMs() - moveMs;
     }
 
+    /** Among slow workers, only a busy job or a worker that has joined during {@code execution} justifies the restart. */
+    private boolean isWorthBalancing(Execution execution) {
+        return clock.getTimeMs() - lastSlowWorkerMs >= SLOW_WORKER_MEMORY_MS
+                || membership.getTimeSinceWorkerJoinMs() < execution.getAgeMs() - GROW_DELAY_MS
+                || execution.getDriver().getMetrics().computeMaxBusyRatio() >= MIN_BUSY_RATIO_TO_BALANCE;
+    }
+
     private boolean isSteady(Job job) {
         Execution execution = executor.findExecution(job);
         return job.state() == JobState.RUNNING
@@ -420,8 +468,10 @@ public final class MovePlanner {
         if (findUnusableWorker(current, workers) != null) {
             return true;
         }
-        boolean balanceIsDue =
-                hasRecovered(execution) && mayBalance(job) && workers.size() >= recentWorkerCounts.getMaximum();
+        boolean balanceIsDue = hasRecovered(execution)
+                && mayBalance(job)
+                && isWorthBalancing(execution)
+                && pool.listAcceptableWorkers(store.getProposed()).size() >= recentWorkerCounts.getMaximum();
         return (isOptional(job, target, allocation) ? balanceIsDue : execution.getAgeMs() >= GROW_DELAY_MS)
                 && membership.getTimeSinceWorkerJoinMs() >= GROW_DELAY_MS
                 && execution.countRestoringMembers() == 0;
@@ -454,14 +504,24 @@ public final class MovePlanner {
         String workerId = findUnusableWorker(current, workers);
         String cause;
         if (workerId != null) {
-            Exclusions.Exclusion exclusion = membership.getExclusions().findExclusion(workerId);
-            cause = StatusText.formatWorker(workerId) + " " + (exclusion == null ? "is drained" : exclusion.cause());
+            cause = StatusText.formatWorker(workerId) + " " + describeUnusableWorker(workerId);
         } else if (parallelism != current.parallelism()) {
             cause = "parallelism from " + current.parallelism() + " to " + parallelism;
         } else {
             cause = "balancing the load";
         }
         return new Scheduler.Trigger(workerId, "planned move: " + cause, true);
+    }
+
+    private String describeUnusableWorker(String workerId) {
+        Exclusions.Exclusion exclusion = membership.getExclusions().findExclusion(workerId);
+        WorkerSession session = membership.findLiveWorker(workerId);
+        if (exclusion != null) {
+            return exclusion.cause();
+        }
+        return session != null && membership.getStarvedHosts().isEvicted(session.getHost())
+                ? "is on a host that loses CPU time"
+                : "is drained";
     }
 
     private static @Nullable String findUnusableWorker(TaskGroup group, List<WorkerSlots> workers) {

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.scheduling;
 
 import dev.gangway.coordinator.membership.Exclusions;
 import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.StarvedHosts;
 import dev.gangway.coordinator.membership.WorkerSession;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
@@ -53,14 +54,14 @@ public final class WorkerPool {
     }
 
     /**
-     * The preferred workers, and as few others as it takes to keep jobs from stopping: first drained workers that still
+     * The preferred workers outside the {@linkplain #omitStarvedWorkers starved hosts}, and as few others as it takes to keep jobs from stopping: first drained workers that still
      * have tasks, then excluded ones. So neither a drain nor a wrong suspicion stops a job.
      */
     List<WorkerSlots> listUsableWorkers(Metadata metadata) {
-        List<WorkerSlots> usable = listLiveWorkers(session -> isActive(metadata, session) && !isAvoided(session));
+        List<WorkerSlots> usable = listAcceptableWorkers(metadata);
         Map<Long, Integer> allocation = allocateSlots(metadata, usable);
         if (!allocation.containsValue(0)) {
-            return usable;
+            return omitStarvedWorkers(metadata, usable, membership.getStarvedHosts()::isEvicted);
         }
         Set<String> busyIds = metadata.countUsedSlots().keySet();
         List<WorkerSlots> reserves = membership.getWorkers().stream()
@@ -83,6 +84,42 @@ public final class WorkerPool {
             }
         }
         return usable;
+    }
+
+    /**
+     * Leaves out the workers of starved hosts that have no task or whose host {@code isEvicted}: at most a quarter of {@code workers},
+     * and only as many as no job needs. A job with two copies needs separate workers, and waits for no single host.
+     */
+    List<WorkerSlots> omitStarvedWorkers(Metadata metadata, List<WorkerSlots> workers, Predicate<String> isEvicted) {
+        StarvedHosts starved = membership.getStarvedHosts();
+        if (starved.listStarvedHosts().isEmpty()
+                || membership.getExclusions().hasMemoryShortage()
+                || metadata.getJobs().stream()
+                        .anyMatch(job -> job.needsSlots() && job.spec().replicas() > 1)) {
+            return workers;
+        }
+        Set<String> busyIds = metadata.countUsedSlots().keySet();
+        List<WorkerSlots> candidates = workers.stream()
+                .filter(worker -> starved.isStarved(worker.host())
+                        && (!busyIds.contains(worker.id()) || isEvicted.test(worker.host())))
+                .sorted(Comparator.comparing((WorkerSlots worker) -> !starved.isEvicted(worker.host()))
+                        .thenComparingInt(worker -> starved.listStarvedHosts().indexOf(worker.host())))
+                .limit(workers.size() / 4)
+                .toList();
+        int spareSlots = WorkerSlots.countSlots(workers) - SlotAllocator.countNeededSlots(metadata.getJobs());
+        List<WorkerSlots> remaining = new ArrayList<>(workers);
+        for (WorkerSlots worker : candidates) {
+            spareSlots -= worker.slotCount();
+            if (spareSlots >= 0) {
+                remaining.remove(worker);
+            }
+        }
+        return remaining;
+    }
+
+    /** The workers that are neither drained nor excluded. */
+    List<WorkerSlots> listAcceptableWorkers(Metadata metadata) {
+        return listLiveWorkers(session -> isActive(metadata, session) && !isAvoided(session));
     }
 
     private boolean isAvoided(WorkerSession session) {

@@ -12,7 +12,9 @@ import java.util.Map;
 final class LeaderCounts {
     private record Key(String nodeId, long jobId, TopicKind kind, List<String> targetReplicas) {}
 
-    private final Map<String, Integer> countsByNodeId = new HashMap<>();
+    private record KindKey(String nodeId, TopicKind kind) {}
+
+    private final Map<KindKey, Integer> countsByKind = new HashMap<>();
     private final Map<Key, Integer> countsByKey = new HashMap<>();
 
     LeaderCounts(Collection<ShardInfo> shards) {
@@ -25,13 +27,19 @@ final class LeaderCounts {
     }
 
     private void addCounts(ShardInfo shard, int increment) {
-        countsByNodeId.merge(shard.leader(), increment, Integer::sum);
+        countsByKind.merge(new KindKey(shard.leader(), shard.kind()), increment, Integer::sum);
         countsByKey.merge(
                 new Key(shard.leader(), shard.jobId(), shard.kind(), shard.targetReplicas()), increment, Integer::sum);
     }
 
     int countShards(String nodeId) {
-        return countsByNodeId.getOrDefault(nodeId, 0);
+        return Arrays.stream(TopicKind.values())
+                .mapToInt(kind -> countShards(nodeId, kind))
+                .sum();
+    }
+
+    int countShards(String nodeId, TopicKind kind) {
+        return countsByKind.getOrDefault(new KindKey(nodeId, kind), 0);
     }
 
     /** Whether the node leads a shard of another kind with the job and the target replicas of {@code shard}. */

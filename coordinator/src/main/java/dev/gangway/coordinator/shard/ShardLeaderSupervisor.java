@@ -4,6 +4,7 @@ import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Exclusions;
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.TailDelays;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.LogNodeRecord;
 import dev.gangway.coordinator.metadata.Metadata;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * <p>A shard gets a new leader when its leader is lost, has restarted, has a failed disk, is recovering while another
  * replica is healthy, reaches no majority, is far behind, lacks older segments, stalls, is slow, is drained, is excluded or leaves the shard. It returns to its preferred leader once it has been
  * fully replicated for a while, and that node answers as quickly as its peers. While the load is balanced enough, that
- * takes minutes.
+ * takes minutes. {@link FastLeaderPlanner} chooses among leaders that all work.
  */
 public final class ShardLeaderSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(ShardLeaderSupervisor.class);
@@ -72,6 +73,7 @@ public final class ShardLeaderSupervisor {
     private final MetadataStore store;
     private final Membership membership;
     private final ShardHealth health;
+    private final FastLeaderPlanner fastLeaders;
     private final Map<Integer, ShardTimes> shardTimes = new HashMap<>();
     private final Map<String, Long> lastDownMsByNode = new HashMap<>();
 
@@ -80,6 +82,8 @@ public final class ShardLeaderSupervisor {
         this.store = store;
         this.membership = membership;
         health = new ShardHealth(membership);
+        fastLeaders = new FastLeaderPlanner(clock, membership, this::listReadySuccessors);
+        clock.schedulePeriodicTask(TailDelays.INTERVAL_MS, this::appointFasterLeaders);
         clock.schedulePeriodicTask(CHECK_INTERVAL_MS, this::superviseLeaders);
         clock.schedulePeriodicTask(REBALANCE_INTERVAL_MS, this::rebalanceLeaders);
     }
@@ -229,17 +233,54 @@ public final class ShardLeaderSupervisor {
         }
     }
 
+    /** The followers to which a working leader can hand the shard over at once. */
+    private List<LogSession> listReadySuccessors(ShardInfo shard) {
+        if (!membership.getConfirmation().isShardConfirmed(shard.id())
+                || !health.hasMajorityWithout(shard, shard.leader(), health::isInSync)) {
+            return List.of();
+        }
+        return listLiveReplicas(
+                shard,
+                replica -> !replica.getNodeId().equals(shard.leader())
+                        && shard.targetReplicas().contains(replica.getNodeId())
+                        && health.isCaughtUp(shard, replica.getNodeId())
+                        && isAcceptableLeader(replica.getNodeId())
+                        && !wasRecentlyDown(replica)
+                        && !isStalled(shard, replica.getNodeId())
+                        && reachesAllReplicas(shard, replica));
+    }
+
+    private static boolean reachesAllReplicas(ShardInfo shard, LogSession node) {
+        return node.getHeartbeat().unreachablePeers().stream().noneMatch(shard.replicas()::contains);
+    }
+
+    /** A restore or a drain needs the leaders as they are, and distorts their delays. */
+    private boolean isRecovering() {
+        return store.getProposed().getJobs().stream().anyMatch(job -> job.state() == JobState.RECOVERING)
+                || membership.getSlowNodes().hasDrainedSince(clock.getTimeMs() - STABLE_PERIOD_MS);
+    }
+
+    private void appointFasterLeaders() {
+        if (!isRecovering() && !membership.getSlowNodes().isLogOverloaded()) {
+            store.proposeChanges(fastLeaders.planRound(store.getProposed()).stream()
+                    .<Change>map(move -> new Change.PutShard(appointLeader(move.shard(), move.successor())))
+                    .toList());
+        }
+    }
+
     private void rebalanceLeaders() {
         Metadata metadata = store.getProposed();
-        if (metadata.getJobs().stream().anyMatch(job -> job.state() == JobState.RECOVERING)
-                || membership.getSlowNodes().hasDrainedSince(clock.getTimeMs() - STABLE_PERIOD_MS)) {
+        if (isRecovering()) {
             return;
         }
         boolean balanced = metadata.getShards().stream()
                 .collect(Collectors.groupingBy(
                         ShardInfo::kind,
                         Collectors.averagingInt(shard ->
-                                shard.leader().equals(shard.targetReplicas().get(0)) ? 0 : 1)))
+                                shard.leader().equals(shard.targetReplicas().get(0))
+                                                || fastLeaders.isDisplacedForSpeed(shard)
+                                        ? 0
+                                        : 1)))
                 .values()
                 .stream()
                 .allMatch(share -> share <= MAX_DISPLACED_SHARE);
@@ -252,9 +293,12 @@ public final class ShardLeaderSupervisor {
                     && !preferred.getNodeId().equals(shard.leader())
                     && isAcceptableLeader(preferred.getNodeId())
                     && !membership.getSlowNodes().isLagging(preferred)
-                    && preferred.getHeartbeat().unreachablePeers().stream().noneMatch(shard.replicas()::contains)
+                    && !fastLeaders.isSlowerSuccessor(shard, preferred)
+                    && reachesAllReplicas(shard, preferred)
                     && clock.getTimeMs() - trackShard(shard).stableSinceMs
-                            >= (balanced ? BALANCED_STABLE_PERIOD_MS : STABLE_PERIOD_MS)) {
+                            >= (balanced || fastLeaders.isDisplacedForSpeed(shard)
+                                    ? BALANCED_STABLE_PERIOD_MS
+                                    : STABLE_PERIOD_MS)) {
                 changes.add(new Change.PutShard(appointLeader(shard, preferred)));
             }
         }
@@ -280,6 +324,7 @@ public final class ShardLeaderSupervisor {
                         .count())
                 .thenComparing(node -> !counts.leadsPairedShard(node.getNodeId(), shard))
                 .thenComparing(membership.getSlowNodes()::isLagging)
+                .thenComparingLong(fastLeaders::computeDelayRank)
                 .thenComparingLong(node -> counts.countShards(node.getNodeId()));
     }
 

@@ -1,0 +1,85 @@
+package dev.gangway.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.coordinator.fixtures.SimulatedCluster;
+import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.admin.NodeStatus;
+import dev.gangway.protocol.admin.ShardStatus;
+import dev.gangway.protocol.cluster.TopicKind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each of three log nodes leads one shard of each kind. No delay here is sustained, so none excludes a node. */
+class FastLeaderTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 3);
+
+    FastLeaderTest() {
+        cluster.submitJob("job", 3);
+    }
+
+    @Test
+    void leadersLeaveANodeWithRarePausesAndDoNotReturnWhenItIsFastAsAFollower() {
+        cluster.throttleHost("log-1", 120, 900);
+        cluster.waitUntil(() -> countLeaders("log-1") == 0, 25);
+        assertThat(cluster.getNode("log-1").state()).isEqualTo(NodeStatus.State.UP);
+        assertThat(List.of(countLeaders("log-0"), countLeaders("log-2"))).containsExactlyInAnyOrder(4, 5);
+        List<Long> epochs = listLeaderEpochs();
+
+        cluster.throttleHost("log-1", 0, 0);
+        cluster.runForMs(90_000);
+        assertThat(listLeaderEpochs()).isEqualTo(epochs);
+
+        cluster.setUsage("log-0", 0, 0.9);
+        cluster.setUsage("log-2", 0, 0.9);
+        cluster.waitUntil(() -> countLeaders("log-1") == 3, 40);
+    }
+
+    @Test
+    void stealMovesLeadersToTheFastestReplicaUpToTwiceItsShare() {
+        cluster.setUsage("log-0", 0.7, 0.3);
+        cluster.setUsage("log-1", 0.6, 0.3);
+        cluster.runForMs(90_000);
+
+        assertThat(cluster.getClusterStatus().shards())
+                .filteredOn(shard -> shard.kind() == TopicKind.INPUT)
+                .extracting(ShardStatus::leader)
+                .containsExactlyInAnyOrder("log-1", "log-2", "log-2");
+        assertThat(countLeaders("log-0")).isZero();
+    }
+
+    @Test
+    void busyOrDrainedNodesGetNoShard() {
+        cluster.changeNode("log-2", AdminService::drainNode);
+        cluster.setUsage("log-0", 0, 0.75);
+        cluster.setUsage("log-1", 0.7, 0.3);
+        cluster.runForMs(2_000);
+        List<Long> epochs = listLeaderEpochs();
+        cluster.runForMs(40_000);
+        assertThat(listLeaderEpochs()).isEqualTo(epochs);
+    }
+
+    @Test
+    void shortSmallAndCommonDelaysMoveNothing() {
+        List<Long> epochs = listLeaderEpochs();
+        cluster.setUsage("log-0", 0.2, 0.3);
+        cluster.runForMs(20_000);
+        cluster.throttleHost("log-1", 120, 900);
+        cluster.runForMs(8_000);
+        cluster.throttleHost("log-1", 0, 0);
+        cluster.runForMs(20_000);
+        cluster.logNodes.keySet().forEach(id -> cluster.setUsage(id, id.equals("log-0") ? 0.7 : 0.65, 0.3));
+        cluster.runForMs(30_000);
+        assertThat(listLeaderEpochs()).isEqualTo(epochs);
+    }
+
+    private int countLeaders(String nodeId) {
+        return cluster.getNode(nodeId).ledShardCount();
+    }
+
+    private List<Long> listLeaderEpochs() {
+        return cluster.getClusterStatus().shards().stream()
+                .map(ShardStatus::leaderEpoch)
+                .toList();
+    }
+}
