@@ -279,6 +279,22 @@ class FaultEventsTest {
         assertThat(getLast(pollReports(1_000)).ongoing()).isEmpty();
     }
 
+    /** The peers replace their connections every 1.5 s, so some kills find none that carries pings. */
+    @Test
+    void silenceEndsWheneverThePausedNodeIsKilled() {
+        for (long pauseMs = 1_450; pauseMs <= 1_700; pauseMs += 25) {
+            cluster.getHost("log1").pauseProcess();
+            pollReports(pauseMs);
+            cluster.getHost("log1").killProcess();
+
+            assertThat(getLast(pollReports(1_000)).ongoing())
+                    .as("pauseMs=" + pauseMs)
+                    .isEmpty();
+            cluster.getHost("log1").restartProcess();
+            cluster.awaitHealthy();
+        }
+    }
+
     @Test
     void silenceEndsWhenAnotherNodeSeesThePausedNodesKill() {
         cluster.getSimulator().getNetwork().cutLink(cluster.getHost("log0"), cluster.getHost("log2"));

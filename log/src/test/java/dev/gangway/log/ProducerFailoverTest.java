@@ -634,22 +634,19 @@ class ProducerFailoverTest {
     }
 
     /** A peer's connection to the paused process lasts 1.5 s, so the rebooted host may reset it. Its clients get no reset. */
-    @Test
-    void resetByARebootedHostEndsNoSilence() throws Exception {
+    @ParameterizedTest(name = "pauseMs={0} bootMs={1}")
+    @CsvSource({"5000, 100", "0, 400", "0, 1000", "400, 0", "5400, 0", "5800, 500", "6200, 1000"})
+    void resetByARebootedHostEndsNoSilence(long pauseMs, long bootMs) {
         startProducer(1, JAVA, true, LIVE_PARTITION, MOVED_PARTITION);
         failureMs = getTimeMs();
         cluster.getHost("log1").pauseProcess();
-        assertThat(isSilentAt(5_000)).isTrue();
+        cluster.runForMs(pauseMs);
 
         cluster.getHost("log1").cutPower();
-        cluster.runForMs(100);
+        cluster.runForMs(bootMs);
         cluster.getHost("log1").restartProcess();
-        boolean isSilent = isSilentAt(16_000);
 
-        KnownIssue.expectFailure(
-                "instant-reboot",
-                "silence after the reboot",
-                () -> assertThat(isSilent).as("silence after the reboot").isTrue());
+        assertThat(isSilentAt(16_000)).isTrue();
     }
 
     private Set<String> getUnusableNodeIds() {

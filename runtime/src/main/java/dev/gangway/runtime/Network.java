@@ -1,6 +1,7 @@
 package dev.gangway.runtime;
 
 import io.netty.buffer.ByteBufAllocator;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -39,6 +40,12 @@ public interface Network {
      * so the result depends neither on the load of its process nor on the queues and timeouts of other connections.
      */
     void probeAddress(Address address, Runnable onHandshake);
+
+    /**
+     * Opens a TCP connection that sends nothing, not even a TLS handshake or a keepalive probe. When it fails or the peer closes
+     * it, {@code onEnd} receives whether it had been established. The result closes it, without a further callback.
+     */
+    Runnable watchAddress(Address address, Consumer<Boolean> onEnd);
 
     ByteBufAllocator getAllocator();
 }

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -222,6 +223,11 @@ final class SteadyGroup {
         @Override
         public void probeAddress(Address address, Runnable onHandshake) {
             delegate.probeAddress(address, onHandshake);
+        }
+
+        @Override
+        public Runnable watchAddress(Address address, Consumer<Boolean> onEnd) {
+            return delegate.watchAddress(address, onEnd);
         }
 
         @Override

@@ -5,6 +5,9 @@ import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.Network;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,38 @@ final class ProcessNetwork implements Network {
 
     private final SimulatedProcess process;
     private final SimulatedNetwork network;
+    private final Set<AddressWatch> acceptedWatches = new LinkedHashSet<>();
+
+    private final class AddressWatch {
+        private final Consumer<Boolean> onEnd;
+        private @Nullable ProcessNetwork remote;
+        private boolean isClosed;
+
+        AddressWatch(Consumer<Boolean> onEnd) {
+            this.onEnd = onEnd;
+        }
+
+        /** A reset is not retransmitted. */
+        void receiveReset(SimulatedHost sender) {
+            if (sender.isPoweredOn() && network.canReach(sender, process.getHost())) {
+                process.scheduleTask(0, this::reportEnd);
+            }
+        }
+
+        void reportEnd() {
+            if (!isClosed) {
+                closeWatch();
+                onEnd.accept(remote != null);
+            }
+        }
+
+        void closeWatch() {
+            isClosed = true;
+            if (remote != null) {
+                remote.acceptedWatches.remove(this);
+            }
+        }
+    }
 
     ProcessNetwork(SimulatedProcess process, SimulatedNetwork network) {
         this.process = process;
@@ -49,6 +84,20 @@ final class ProcessNetwork implements Network {
         });
     }
 
+    /** Draws no random number, so it does not change the delays of other connections. */
+    @Override
+    public Runnable watchAddress(Address address, Consumer<Boolean> onEnd) {
+        AddressWatch watch = new AddressWatch(onEnd);
+        SimulatedNetwork.Binding binding = network.findLiveBinding(address);
+        if (binding != null && isReachable(network.findHost(address))) {
+            watch.remote = binding.owner();
+            binding.owner().acceptedWatches.add(watch);
+        } else {
+            process.scheduleTask(SimulatedNetwork.RETRANSMISSION_TIMEOUT_NS, watch::reportEnd);
+        }
+        return watch::closeWatch;
+    }
+
     @Override
     public ByteBufAllocator getAllocator() {
         return HEAP_ALLOCATOR;
@@ -60,6 +109,8 @@ final class ProcessNetwork implements Network {
 
     void abortConnections() {
         network.getConnections(process).forEach(SimulatedConnection::abortConnection);
+        acceptedWatches.forEach(watch -> watch.receiveReset(process.getHost()));
+        acceptedWatches.clear();
     }
 
     private void attemptHandshake(SimulatedConnection connection, Address address, long deadlineNs) {

@@ -4,6 +4,7 @@ import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.Network;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -27,6 +28,11 @@ record BindMappingNetwork(Network delegate, UnaryOperator<Address> toBindAddress
     @Override
     public void probeAddress(Address address, Runnable onHandshake) {
         delegate.probeAddress(address, onHandshake);
+    }
+
+    @Override
+    public Runnable watchAddress(Address address, Consumer<Boolean> onEnd) {
+        return delegate.watchAddress(address, onEnd);
     }
 
     @Override

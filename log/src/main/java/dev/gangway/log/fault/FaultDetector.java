@@ -7,6 +7,7 @@ import dev.gangway.log.fault.PeerReachability.Contact;
 import dev.gangway.log.replication.FormerAddresses;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.replication.NodeReport;
+import dev.gangway.log.replication.PeerEnd;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -479,7 +480,7 @@ public final class FaultDetector {
     }
 
     /** The peer's host has closed or refused a connection. */
-    public void recordPeerEnd(String peerId, boolean refused) {
+    public void recordPeerEnd(String peerId, PeerEnd end) {
         PeerPresence peer = peersById.get(peerId);
         if (peer == null) {
             return;
@@ -487,6 +488,12 @@ public final class FaultDetector {
         if (peer.silence.isSilent() || peer.hostUpSinceMs == Long.MAX_VALUE) {
             peer.hostUpSinceMs = getTimeMs();
         }
+        if (end == PeerEnd.RESET && peer.silence.isSilent()) {
+            // The host may have rebooted, and then its clients get no reset. A confirmation, a refusal or an answer
+            // follows.
+            return;
+        }
+        boolean refused = end == PeerEnd.REFUSAL;
         if (!peer.isEndContradicted()) {
             if (refused) {
                 recordUnreachability(peer);

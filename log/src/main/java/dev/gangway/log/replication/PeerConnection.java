@@ -66,7 +66,7 @@ final class PeerConnection implements Connection.Listener {
         long ageMs = node.getElapsedMs(connectNs);
         Address address = addressSupplier.get();
         if (connection != null
-                && (Math.min(silenceMs, ageMs) > SILENCE_TIMEOUT_MS || !Objects.equals(address, connectedAddress))) {
+                && (getUnansweredMs() > SILENCE_TIMEOUT_MS || !Objects.equals(address, connectedAddress))) {
             closeConnection();
             return;
         }
@@ -99,6 +99,11 @@ final class PeerConnection implements Connection.Listener {
     /** The time since the peer's last message, or since this object was created. */
     long getSilenceMs() {
         return node.getElapsedMs(lastMessageNs);
+    }
+
+    /** For how long the current connection has had no message, or 0 without one. */
+    long getUnansweredMs() {
+        return connection == null ? 0 : Math.min(getSilenceMs(), node.getElapsedMs(connectNs));
     }
 
     /** For how long the peer's host has neither accepted nor refused the current connection, or 0. */

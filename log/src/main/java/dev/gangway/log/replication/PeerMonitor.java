@@ -2,6 +2,7 @@ package dev.gangway.log.replication;
 
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.wire.VersionRange;
+import dev.gangway.runtime.Address;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -20,18 +21,22 @@ public final class PeerMonitor {
     /** Two intervals of the pings. */
     private static final long RELAY_SILENCE_MS = 100;
 
+    /** Below the threshold of a silence by more than a tick and a round trip, so that the idle connection is open by then. */
+    private static final long UNANSWERED_MS = 100;
+
     /** With {@code CONNECT_TIMEOUT_MS}, the time until the shutdown of an ended peer's host is detected. */
     static final long RECONNECT_INTERVAL_MS = 50;
 
     private final LocalNode node;
     private final BiConsumer<String, PeerMessage.Pong> listener;
-    private final BiConsumer<String, Boolean> endListener;
+    private final BiConsumer<String, PeerEnd> endListener;
     private final Consumer<String> connectTimeoutListener;
     private final Map<String, Peer> peers = new TreeMap<>();
 
     private final class Peer implements PeerConnection.Listener {
         final String id;
         final PeerConnection connection;
+        final IdleConnection idleConnection;
 
         @Nullable
         SpaceReport space;
@@ -45,6 +50,7 @@ public final class PeerMonitor {
             this.id = id;
             connection = new PeerConnection(node, id, this);
             connection.setSlowReconnectIntervalMs(RECONNECT_INTERVAL_MS);
+            idleConnection = new IdleConnection(node, end -> endListener.accept(id, end));
         }
 
         @Override
@@ -56,6 +62,7 @@ public final class PeerMonitor {
                 throw new MalformedFrameException(
                         "unexpected " + message.getClass().getSimpleName());
             }
+            idleConnection.closeConnection();
             space = pong.space();
             versionWithoutThisNode = pong.deadNodeIds().contains(node.getId()) ? pong.topologyVersion() : -1;
             listener.accept(id, pong);
@@ -66,19 +73,19 @@ public final class PeerMonitor {
 
         @Override
         public void onPeerEnd(boolean refused) {
-            endListener.accept(id, refused);
+            idleConnection.handlePingEnd(refused);
         }
     }
 
     /**
      * @param listener receives each answer with the id of its sender
-     * @param endListener receives each peer whose process has ended, with whether a refused connection showed that
+     * @param endListener receives each peer whose process has ended, with the evidence for that
      * @param connectTimeoutListener receives, on each tick, each peer whose host neither accepts nor refuses a connection
      */
     public PeerMonitor(
             LocalNode node,
             BiConsumer<String, PeerMessage.Pong> listener,
-            BiConsumer<String, Boolean> endListener,
+            BiConsumer<String, PeerEnd> endListener,
             Consumer<String> connectTimeoutListener) {
         this.connectTimeoutListener = connectTimeoutListener;
         this.endListener = endListener;
@@ -91,6 +98,7 @@ public final class PeerMonitor {
         for (Peer peer : List.copyOf(peers.values())) {
             if (node.findAddress(peer.id) == null) {
                 peer.connection.closeConnection();
+                peer.idleConnection.closeConnection();
                 peers.remove(peer.id);
             }
         }
@@ -129,6 +137,10 @@ public final class PeerMonitor {
         peer.connection.maintainConnection();
         if (peer.connection.getConnectingMs() > CONNECT_TIMEOUT_MS) {
             connectTimeoutListener.accept(peer.id);
+        }
+        Address address = node.findAddress(peer.id);
+        if (address != null && peer.connection.getUnansweredMs() > UNANSWERED_MS) {
+            peer.idleConnection.maintainConnection(address);
         }
         boolean requestsProducers = peer.pingCount++ % PINGS_PER_PRODUCER_REPORT == 0;
         peer.connection.sendMessage(new PeerMessage.Ping(node.getNanoTime(), null, requestsProducers));

@@ -8,6 +8,7 @@ import dev.gangway.runtime.PeerIdentity;
 import dev.gangway.runtime.Permissions;
 import io.netty.buffer.ByteBufAllocator;
 import java.lang.reflect.Proxy;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Gives every accepted connection the same permissions, as a certificate would. */
@@ -36,6 +37,11 @@ record RestrictedNetwork(Network delegate, Permissions permissions) implements N
     @Override
     public void probeAddress(Address address, Runnable onHandshake) {
         delegate.probeAddress(address, onHandshake);
+    }
+
+    @Override
+    public Runnable watchAddress(Address address, Consumer<Boolean> onEnd) {
+        return delegate.watchAddress(address, onEnd);
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,12 @@ public final class InMemoryNetwork implements Network {
     @Override
     public void probeAddress(Address address, Runnable onHandshake) {
         loop.executeTask(onHandshake);
+    }
+
+    /** Both ends belong to one process, so the connection never ends. */
+    @Override
+    public Runnable watchAddress(Address address, Consumer<Boolean> onEnd) {
+        return () -> {};
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -94,6 +95,15 @@ final class NettyNetwork implements Network {
                             }
                         })
                         .connect(resolved));
+    }
+
+    @Override
+    public Runnable watchAddress(Address address, Consumer<Boolean> onEnd) {
+        AddressWatch watch = new AddressWatch(loop, onEnd);
+        resolver.resolveAddress(address)
+                .thenAccept(resolved ->
+                        loop.executeTask(() -> watch.openChannel(createBootstrap(loop.getThread()), resolved)));
+        return watch::closeChannel;
     }
 
     @Override
