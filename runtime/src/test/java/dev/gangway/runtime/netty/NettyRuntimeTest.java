@@ -347,6 +347,30 @@ class NettyRuntimeTest {
     }
 
     @Test
+    void watchSendsNothingAndReportsWhetherItWasEstablished() throws Exception {
+        Environment environment = runtime.createEnvironment("test", 0);
+        BlockingQueue<Boolean> ends = new LinkedBlockingQueue<>();
+        Address address;
+        try (ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+            address = new Address("127.0.0.1", server.getLocalPort());
+            Runnable closeAction =
+                    callOnLoop(environment, () -> environment.network().watchAddress(address, ends::add));
+            try (Socket socket = server.accept()) {
+                environment.loop().executeTask(closeAction);
+                assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            }
+
+            callOnLoop(environment, () -> environment.network().watchAddress(address, ends::add));
+            server.accept().close();
+            assertThat(ends.take()).isTrue();
+        }
+        callOnLoop(environment, () -> environment.network().watchAddress(address, ends::add));
+
+        assertThat(ends.take()).isFalse();
+        assertThat(ends).isEmpty();
+    }
+
+    @Test
     void listenNamesTheAddressThatIsInUse() throws Exception {
         Environment environment = runtime.createEnvironment("test", 0);
         Address address = startListener(environment, EchoListener::new);
