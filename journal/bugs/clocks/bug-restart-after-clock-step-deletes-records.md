@@ -8,7 +8,7 @@
 It also covers many steps below 500 ms, a clock that goes back into a step, and more steps than the file holds, each of which deleted records early.
 
 **The same mistake elsewhere.** A step of over 7 days expired every idempotent producer, whose retry was then appended twice. The expiry now also needs 10 minutes of other producers' appends.
-Consumer offsets and pins do not expire by time. Not changed: a table at its capacity of 500,000 windows evicts by append times, so a step of over 10 minutes can evict a producer that still retries.
+Consumer offsets and pins do not expire by time. A table at its capacity [had the same mistake](bug-full-table-clock-step.md).
 
 **Tests.** `RandomClockStepsTest`, of which 13 of 20 cases failed before, and `ProducerTest.retryAfterAStepOfTheClocksIsADuplicate`.
 `ClockStepTest.retentionCountsTheDowntimeOnceAMajorityAgrees` asserted the deletion, and was replaced.

@@ -12,13 +12,13 @@ import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.node.PartitionService.ProduceResult;
 import dev.gangway.log.node.PartitionService.ProducedBatch;
 import dev.gangway.log.node.PartitionService.Status;
+import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.LostOffsets;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.simulatedruntime.SimulatedDisk;
-import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -141,7 +141,7 @@ class ProducerTest {
     /** 100,000 producers with one window each fill the table. Every segment stores it, so the segments are large. */
     @ParameterizedTest(name = "stepMinutes={0}")
     @ValueSource(ints = {9, 11})
-    void retryInAFullTableAfterAStepOfTheClocksIsADuplicate(int stepMinutes) throws Exception {
+    void retryInAFullTableAfterAStepOfTheClocksIsADuplicate(int stepMinutes) {
         LogCluster log = new LogCluster(1, 1, config -> config.withSegmentBytes(64 << 20));
         int producerCount = 100_000;
         for (int firstId = 1; firstId <= producerCount; firstId += 1_000) {
@@ -164,13 +164,10 @@ class ProducerTest {
         ProduceResult retryResult = produceFirstBatch.apply(1);
 
         assertThat(retryResult.status()).isIn(Status.OK, Status.DUPLICATE_SEQUENCE);
-        KnownIssue.expectFailureIf(
-                stepMinutes > 10,
-                "full-table-clock-step",
-                "endOffset after the retry",
-                () -> assertThat(log.getOffsetRange(INPUT_TOPIC, 0).endOffset())
-                        .as("endOffset after the retry")
-                        .isEqualTo(endOffset));
+        assertThat(log.getOffsetRange(INPUT_TOPIC, 0).endOffset()).isEqualTo(endOffset);
+
+        log.runForMs(ProducerTable.IDLE_TIMEOUT_MS);
+        assertThat(produceFirstBatch.apply(producerCount + 1).status()).isEqualTo(Status.OK);
     }
 
     private void expireProducerAndRestart() {

@@ -137,6 +137,9 @@ public final class InputWriter {
         List<Answer> answers = new ArrayList<>(batches.size());
         long readClockMs = -1;
         long newPartitionBytes = 0;
+        if (state.getProducers().isAtCapacity()) {
+            state.getProducers().evictAtCapacity(clock.subtractElapsedMs(ProducerTable.IDLE_TIMEOUT_MS));
+        }
         for (ProducedBatch batch : batches) {
             int ordinal = state.getPartitions().findOrdinal(topicId, batch.partition());
             newPartitionBytes += ordinal == PartitionTable.NO_ORDINAL ? ShardState.PARTITION_BYTES : 0;
@@ -220,7 +223,7 @@ public final class InputWriter {
                 && state.getProducers().needsWindow(ordinal, data, index)) {
             return ProducerTable.SequenceCheck.TABLE_FULL;
         }
-        ProducerTable.SequenceCheck check = state.getProducers().checkSequence(ordinal, data, index, timeMs);
+        ProducerTable.SequenceCheck check = state.getProducers().checkSequence(ordinal, data, index);
         boolean mayBeAppended =
                 switch (check.verdict()) {
                     case NEXT, EVICTED_PRODUCER, UNKNOWN_PRODUCER -> true;

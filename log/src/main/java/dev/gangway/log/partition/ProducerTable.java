@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The last batches of each idempotent producer in each partition. Producers are in the order of their last append. */
@@ -94,16 +95,14 @@ public final class ProducerTable {
     }
 
     /** Classifies the batch at {@code index}. A new producer starts at sequence 0. */
-    public SequenceCheck checkSequence(int ordinal, ByteBuf buffer, int index, long timeMs) {
+    public SequenceCheck checkSequence(int ordinal, ByteBuf buffer, int index) {
         if (!hasSequence(buffer, index)) {
             return SequenceCheck.NEXT;
         }
         long producerId = buffer.getLong(index + RecordBatches.PRODUCER_ID_OFFSET);
         SequenceWindow window = findWindow(producerId, ordinal);
         int baseSequence = buffer.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET);
-        if (window == null
-                && isAtCapacity()
-                && !hasTimedOut(producers.values().iterator().next(), timeMs)) {
+        if (window == null && isAtCapacity()) {
             return SequenceCheck.TABLE_FULL;
         } else if (window == null && baseSequence == 0) {
             return SequenceCheck.NEXT;
@@ -188,8 +187,7 @@ public final class ProducerTable {
             boolean idle = activeTimeMs - oldest.lastActiveTimeMs > IDLE_TIMEOUT_MS;
             // The append times alone do not tell an expiry from a step of the clock.
             boolean expired = oldest.lastAppendTimeMs < timeMs - EXPIRY_MS;
-            if (!(idle && (expired || windowCount > MAX_IDLE_WINDOW_COUNT))
-                    && !(isAtCapacity() && hasTimedOut(oldest, timeMs))) {
+            if (!(idle && (expired || windowCount > MAX_IDLE_WINDOW_COUNT))) {
                 return;
             }
             oldestFirst.remove();
@@ -199,9 +197,21 @@ public final class ProducerTable {
 
     /** Evicts the producers whose last append is before {@code timedOutBeforeMs}. */
     void evictTimedOutProducers(long timedOutBeforeMs) {
+        evictWhile(oldest -> oldest.lastAppendTimeMs < timedOutBeforeMs);
+    }
+
+    /**
+     * The same, but only while the table is at its capacity. The entries do not tell a step of the clock from idle time, so each
+     * replica decides by its node's clock.
+     */
+    public void evictAtCapacity(long timedOutBeforeMs) {
+        evictWhile(oldest -> isAtCapacity() && oldest.lastAppendTimeMs < timedOutBeforeMs);
+    }
+
+    private void evictWhile(Predicate<Producer> condition) {
         for (Iterator<Producer> oldestFirst = producers.values().iterator(); oldestFirst.hasNext(); ) {
             Producer oldest = oldestFirst.next();
-            if (oldest.lastAppendTimeMs >= timedOutBeforeMs) {
+            if (!condition.test(oldest)) {
                 return;
             }
             oldestFirst.remove();
@@ -241,10 +251,6 @@ public final class ProducerTable {
 
     public boolean isAtCapacity() {
         return windowCount + PRODUCER_WEIGHT * producers.size() >= CAPACITY;
-    }
-
-    private static boolean hasTimedOut(Producer producer, long timeMs) {
-        return producer.lastAppendTimeMs < timeMs - IDLE_TIMEOUT_MS;
     }
 
     private void addWindow(Producer producer, SequenceWindow window) {

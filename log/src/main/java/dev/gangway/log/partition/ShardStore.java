@@ -124,6 +124,7 @@ public final class ShardStore {
      * @param timedOutBeforeMs a producer whose last append is earlier cannot retry
      */
     public MemoryPressure releaseMemory(long timedOutBeforeMs) {
+        state.getProducers().evictAtCapacity(timedOutBeforeMs);
         updateMemory();
         if (memory.producerTable().isScarce()) {
             state.getProducers().evictTimedOutProducers(timedOutBeforeMs);

@@ -32,7 +32,7 @@ class ProducerTableTest {
     }
 
     private Verdict checkSequence(long producerId, int sequence) {
-        return table.checkSequence(0, createBatch(producerId, sequence), 0, 0).verdict();
+        return table.checkSequence(0, createBatch(producerId, sequence), 0).verdict();
     }
 
     @Test
@@ -85,9 +85,8 @@ class ProducerTableTest {
 
         long laterMs = Duration.ofMinutes(11).toMillis();
         for (int count = 0; count < 10; count++) {
-            assertThat(table.checkSequence(0, createBatch(producerId, 0), 0, laterMs)
-                            .verdict())
-                    .isEqualTo(Verdict.NEXT);
+            table.evictAtCapacity(laterMs - ProducerTable.IDLE_TIMEOUT_MS);
+            assertThat(checkSequence(producerId, 0)).isEqualTo(Verdict.NEXT);
             addBatch(producerId++, 0, 0, laterMs);
         }
     }
@@ -130,7 +129,7 @@ class ProducerTableTest {
         for (int sequence = 0; sequence < 300; sequence++) {
             addBatch(1, 0, sequence, 0);
             for (int retried = Math.max(0, sequence - 5); retried <= sequence; retried++) {
-                assertThat(table.checkSequence(0, createBatch(1, retried), 0, 0).baseOffset())
+                assertThat(table.checkSequence(0, createBatch(1, retried), 0).baseOffset())
                         .isEqualTo(retried > sequence - 5 ? retried : -1);
             }
         }
