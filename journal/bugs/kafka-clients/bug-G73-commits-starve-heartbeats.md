@@ -5,7 +5,7 @@
 **Cause.** A connection runs one request at a time, and a commit waited 5 s for the coordinator. After `COORDINATOR_NOT_AVAILABLE`, librdkafka closed the connection with the waiting heartbeat, and sent its commits first on the next one.
 
 **Fix.** Commits and offset fetches with a heartbeat behind them fail as soon as the coordinator has answered nothing for a second. All of those responses leave together, so librdkafka has the heartbeat's before it closes.
-Its first commit in a queue still gets the full 5 s: it gives up after six attempts, and with shorter ones a rebalance in an outage of 20 s repeated 147 records. With the full time, one of four groups repeated 9 in one run, which is not traced.
+Its first commit in a queue still gets the full 5 s: it gives up after six attempts, and with shorter ones a rebalance in an outage of 20 s repeated 147 records. With the full time, one of four groups repeated 9 in one run, which was [another bug](bug-outage-commits.md).
 
 | option | outcome |
 |---|---|

@@ -676,7 +676,11 @@ class KafkaEndpointFaultTest {
     }
 
     private static JoinGroupResponseData joinGroup(Client client) {
-        JoinGroupResponseData joined = client.callNode(createJoin(), JoinGroupResponseData.class);
+        return joinGroup(client, createJoin());
+    }
+
+    private static JoinGroupResponseData joinGroup(Client client, JoinGroupRequestData join) {
+        JoinGroupResponseData joined = client.callNode(join, JoinGroupResponseData.class);
         client.callNode(
                 new SyncGroupRequestData()
                         .setGroupId(GROUP)
@@ -891,6 +895,63 @@ class KafkaEndpointFaultTest {
         fixture.simulator.runUntil(() -> client.responseCount > responseCount, TIMEOUT);
         fixture.simulator.runFor(Duration.ofMillis(5));
         assertThat(client.responseCount).isEqualTo(responseCount + 3);
+    }
+
+    private static OffsetCommitRequestData createMemberCommit(JoinGroupResponseData joined, long offset) {
+        return createCommit(offset).setMemberId(joined.memberId()).setGenerationIdOrMemberEpoch(joined.generationId());
+    }
+
+    /** librdkafka resends its commits on a new connection, each after a random backoff. */
+    @ParameterizedTest(name = "outageSeconds={0}")
+    @ValueSource(ints = {0, 4})
+    void resentCommitOfLibrdkafkaDoesNotReplaceANewerOne(int outageSeconds) {
+        int nodeIndex = findGroupNode(0);
+        JoinGroupResponseData joined = joinGroup(new Client(nodeIndex, ClientKind.LIBRDKAFKA));
+        cluster.getCoordinators().forEach(SimulatedHost::pauseProcess);
+        Client client = new Client(nodeIndex, ClientKind.LIBRDKAFKA);
+        client.firstParsedCount = client.responseCount + 3;
+        List.of(100, 300, 200).forEach(offset -> client.sendRequest(createMemberCommit(joined, offset)));
+        fixture.runForSeconds(outageSeconds);
+        cluster.getCoordinators().forEach(SimulatedHost::resumeProcess);
+        fixture.simulator.runUntil(() -> client.response != null, TIMEOUT);
+
+        assertThat(getError((OffsetCommitResponseData) client.response)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+        assertThat(fetchOffset(client)).isEqualTo(300);
+
+        fixture.runForSeconds(3);
+        assertThat(sendCommit(client, createMemberCommit(joined, 200))).isEqualTo(Errors.NONE);
+        assertThat(fetchOffset(client)).isEqualTo(200);
+    }
+
+    @Test
+    void librdkafkaMemberLowersItsOffsetRightAfterItHasJoined() {
+        int nodeIndex = findGroupNode(0);
+        Client client = new Client(nodeIndex, ClientKind.LIBRDKAFKA);
+        JoinGroupResponseData joined = joinGroup(client);
+
+        assertThat(sendCommit(client, createMemberCommit(joined, 300))).isEqualTo(Errors.NONE);
+        assertThat(sendCommit(client, createMemberCommit(joined, 200))).isEqualTo(Errors.NONE);
+    }
+
+    /** The default session of 45 s must survive two such waits. */
+    @Test
+    void commitOfALibrdkafkaMemberWaitsForAThirdOfItsSession() {
+        Client client = new Client(findGroupNode(0), ClientKind.LIBRDKAFKA);
+        JoinGroupResponseData joined = joinGroup(client, createJoin().setSessionTimeoutMs(45_000));
+        cluster.getCoordinators().forEach(SimulatedHost::killProcess);
+        int responseCount = client.responseCount;
+        client.firstParsedCount = responseCount + 3;
+        client.sendRequest(createMemberCommit(joined, 100));
+        client.sendRequest(createMemberCommit(joined, 200));
+        client.sendRequest(new HeartbeatRequestData()
+                .setGroupId(GROUP)
+                .setMemberId(joined.memberId())
+                .setGenerationId(joined.generationId()));
+
+        fixture.runForSeconds(14);
+        assertThat(client.responseCount).isEqualTo(responseCount);
+        fixture.runForSeconds(2);
+        assertThat(client.response).isEqualTo(new HeartbeatResponseData());
     }
 
     private long measureCommitMs(OffsetCommitRequestData commit) {

@@ -67,7 +67,8 @@ public final class KafkaEndpoint {
         apis.addHandler(ApiKeys.DESCRIBE_GROUPS, groupAdminHandler::handleDescribeGroups);
         apis.addHandler(ApiKeys.LIST_GROUPS, groupAdminHandler::handleListGroups);
         apis.addHandler(ApiKeys.DELETE_GROUPS, groupAdminHandler::handleDeleteGroups);
-        apis.addHandler(ApiKeys.OFFSET_COMMIT, new OffsetCommitHandler(groups, views)::handleOffsetCommit);
+        apis.addHandler(
+                ApiKeys.OFFSET_COMMIT, new OffsetCommitHandler(groups, views, environment.loop())::handleOffsetCommit);
         apis.addHandler(ApiKeys.OFFSET_FETCH, new OffsetFetchHandler(service, views)::handleOffsetFetch);
         server = new KafkaServer(environment, apis, service);
     }

@@ -260,6 +260,12 @@ final class ConsumerGroup {
         return wasReserved || wasMember ? Errors.NONE : Errors.UNKNOWN_MEMBER_ID;
     }
 
+    /** 0 for an unknown member. */
+    int findSessionTimeoutMs(String memberId) {
+        ConsumerGroupMember member = members.get(memberId);
+        return member == null ? 0 : member.getSessionTimeoutMs();
+    }
+
     /** A consumer that assigns its own partitions has a negative generation, and may commit only to an empty group. */
     Errors checkCommit(String memberId, @Nullable String instanceId, int memberGeneration) {
         if (memberGeneration < 0 && state == GroupState.EMPTY) {

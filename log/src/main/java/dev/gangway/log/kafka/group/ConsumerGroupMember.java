@@ -172,6 +172,10 @@ final class ConsumerGroupMember {
         lastContactNs = nowNs;
     }
 
+    int getSessionTimeoutMs() {
+        return sessionTimeoutMs;
+    }
+
     /** A member sends no heartbeat while it waits for a response. */
     boolean isExpired(long nowNs) {
         return !isJoining() && !isSyncing() && nowNs - lastContactNs > TimeUnit.MILLISECONDS.toNanos(sessionTimeoutMs);

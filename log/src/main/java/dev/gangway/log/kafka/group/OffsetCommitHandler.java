@@ -7,9 +7,11 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.control.ConsumerOffset;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -26,23 +28,57 @@ public final class OffsetCommitHandler {
     /** A commit has to fit into one entry of the metadata log. */
     private static final int MAX_OFFSETS_PER_COMMIT = 1 << 14;
 
+    /** Below librdkafka's {@code socket.timeout.ms} of 60 s, even for a commit that has waited behind another. */
+    private static final long MAX_WAIT_MS = 20_000;
+
+    /** A request fails at once while too many wait for the coordinator. */
+    private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final EventLoop loop;
     private final GroupRegistry groups;
     private final ClusterViewCache views;
 
-    public OffsetCommitHandler(GroupRegistry groups, ClusterViewCache views) {
+    public OffsetCommitHandler(GroupRegistry groups, ClusterViewCache views, EventLoop loop) {
+        this.loop = loop;
         this.groups = groups;
         this.views = views;
     }
 
     public void handleOffsetCommit(KafkaRequest<OffsetCommitRequestData> request) {
-        OffsetCommitRequestData body = request.getBody();
         // The member's heartbeats wait behind its commits.
         request.setInterruptHandler(request.getChangeSender()::expediteChange);
+        attemptCommit(request, loop.getNanoTime());
+    }
+
+    private void attemptCommit(KafkaRequest<OffsetCommitRequestData> request, long startNs) {
         groups.findGroupToChange(
                 request,
-                body.groupId(),
-                (group, sender) -> commitToGroup(request, group, sender),
+                request.getBody().groupId(),
+                (group, sender) -> commitToGroup(
+                        request,
+                        group,
+                        (factory, callback) -> sender.sendChange(factory, reply -> {
+                            if (reply.status() == Reply.Status.UNAVAILABLE && canWaitLonger(request, group, startNs)) {
+                                loop.scheduleTask(RETRY_DELAY_NS, () -> attemptCommit(request, startNs));
+                            } else {
+                                callback.accept(reply);
+                            }
+                        })),
                 error -> commitOffsets(request, "", error, null, () -> {}));
+    }
+
+    /**
+     * librdkafka gives up a commit after six attempts, so each waits as long as the heartbeats behind it allow. The member's
+     * session survives the loss of one heartbeat's response, which an error may cause.
+     */
+    private boolean canWaitLonger(KafkaRequest<OffsetCommitRequestData> request, ConsumerGroup group, long startNs) {
+        long waitMs = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - startNs);
+        return request.getClientView().mayBeLibrdkafka()
+                && !request.isInterrupted()
+                && waitMs
+                        < Math.min(
+                                MAX_WAIT_MS,
+                                group.findSessionTimeoutMs(request.getBody().memberId()) / 4);
     }
 
     /**
@@ -105,6 +141,10 @@ public final class OffsetCommitHandler {
                     result.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
                 } else if (metadata.length() > ConsumerOffset.MAX_METADATA_LENGTH) {
                     result.setErrorCode(Errors.OFFSET_METADATA_TOO_LARGE.code());
+                } else if (request.getResentCommits()
+                        .isOvertaken(memberId, topic.id(), index, partition.committedOffset())) {
+                    // librdkafka neither retries this error nor leaves its group.
+                    result.setErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
                 } else if (offsets.size() == MAX_OFFSETS_PER_COMMIT) {
                     result.setErrorCode(Errors.INVALID_COMMIT_OFFSET_SIZE.code());
                 } else {
@@ -129,6 +169,9 @@ public final class OffsetCommitHandler {
                             result -> result.setErrorCode(convertCommitStatus(reply.status(), request.getClientView())
                                     .code()));
                     if (reply.status() == Reply.Status.OK) {
+                        if (!memberId.isEmpty() && request.getClientView().mayBeLibrdkafka()) {
+                            request.getResentCommits().recordStoredOffsets(memberId, offsets);
+                        }
                         onCommitted.run();
                     }
                     request.sendResponse(response);

@@ -62,6 +62,7 @@ final class KafkaConnection implements Connection.Listener {
     private final ArrayDeque<ByteBuf> waitingFrames = new ArrayDeque<>();
     private final ArrayDeque<KafkaRequest<?>> runningRequests = new ArrayDeque<>();
     private final ClientView clientView = new ClientView();
+    private final ResentCommits resentCommits;
     /** The result of {@link #blockListener}, from the client's limit of unanswered requests until its next one. */
     private @Nullable Runnable releaseListener;
 
@@ -101,6 +102,7 @@ final class KafkaConnection implements Connection.Listener {
         this.abortListener = abortListener;
         this.closeListener = closeListener;
         this.changeSender = changeSender;
+        resentCommits = new ResentCommits(environment.loop().getNanoTime());
         requestAccount = requests.openAccount(() -> {
             LOG.warn("Closing the connection of a Kafka client: the requests of all clients exceed their limit");
             environment.loop().executeTask(() -> abortConnection(AbortReason.OVERLOAD));
@@ -116,6 +118,7 @@ final class KafkaConnection implements Connection.Listener {
             throw e;
         }
         releaseProducer();
+        resentCommits.recordArrival(environment.loop().getNanoTime());
         waitingFrames.add(frame.retain());
         waitingBytes += frame.readableBytes();
         // librdkafka gives up a commit after six attempts, so each gets its full timeout, unless it waited behind
@@ -174,6 +177,10 @@ final class KafkaConnection implements Connection.Listener {
 
     ClientView getClientView() {
         return clientView;
+    }
+
+    ResentCommits getResentCommits() {
+        return resentCommits;
     }
 
     ChangeSender getChangeSender() {
@@ -317,6 +324,7 @@ final class KafkaConnection implements Connection.Listener {
     private void decodeAndDispatch(RequestReader reader) {
         ApiKeys key = reader.peekApiKey();
         short version = reader.peekApiVersion();
+        resentCommits.recordStart(key);
         if (!apis.supportsVersion(key, version)) {
             if (key != ApiKeys.API_VERSIONS) {
                 throw new MalformedFrameException("api=" + key.name + " version=" + version + " is not supported");

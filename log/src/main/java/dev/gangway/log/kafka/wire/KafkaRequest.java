@@ -29,6 +29,7 @@ public final class KafkaRequest<T extends ApiMessage> {
     private @Nullable Runnable interruptHandler;
     private @Nullable ByteBuf encodedResponse;
     private boolean finished;
+    private boolean isInterrupted;
 
     KafkaRequest(KafkaConnection connection, RequestHeaderData header, T body, RequestReader reader) {
         this.connection = connection;
@@ -87,6 +88,10 @@ public final class KafkaRequest<T extends ApiMessage> {
 
     public ChangeSender getChangeSender() {
         return connection.getChangeSender();
+    }
+
+    public ResentCommits getResentCommits() {
+        return connection.getResentCommits();
     }
 
     public ClientView getClientView() {
@@ -151,7 +156,12 @@ public final class KafkaRequest<T extends ApiMessage> {
         return encodedResponse;
     }
 
+    public boolean isInterrupted() {
+        return isInterrupted;
+    }
+
     void interruptWait() {
+        isInterrupted = true;
         Runnable handler = interruptHandler;
         interruptHandler = null;
         if (handler != null) {
