@@ -158,7 +158,7 @@ class SteadyProducerTest extends PartitionDriver {
             return LongStream.of(nowMs - 60_000, nowMs - 50_000, nowMs - lagMs[0], nowMs - 40_000);
         };
         produceBesidePromptProducer(1_000, eventTimes);
-        lagMs[0] = 1_500;
+        lagMs[0] = 1_900;
         advanceTime(lagMs[0]);
         lateCount = 0;
         produceBesidePromptProducer(500, eventTimes);
