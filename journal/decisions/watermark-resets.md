@@ -81,8 +81,8 @@ The metadata does not show the same of a job whose state 0.6.0 has rebuilt, afte
 ## Deleted input
 
 The check counts from the first retained record. If that is too late for a second read, a failure gives the job a `Coverage` line, and no commit passes it before. Retention deletes fault reports with
-their segments, so the check also lets the longest hold of an unread report pass. It cannot see a report that was deleted although it follows the read-back's beginning, which needs a shard without a record
-from there to the end of the retention, nor a lack of space or a bridge's silence that has lasted longer than the retention ([deleted-fault-report](../bugs/job-updates/bug-deleted-fault-report.md)).
+their segments, so the check also lets the longest hold of an unread report pass. That counts from the end of the deleted segments, if it follows the read-back's beginning
+([deleted-fault-report](../bugs/job-updates/bug-deleted-fault-report.md)). The check cannot see the start of a lack of space that has lasted longer than the retention.
 
 ## `latest`
 

@@ -8,7 +8,10 @@ import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.node.PartitionService.Status;
 import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.simulatedruntime.SimulatedDisk;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -45,6 +48,33 @@ class RetentionTest {
                 .allSatisfy(nodeId ->
                         assertThat(cluster.readSegmentFiles(nodeId, 1)).hasSize(1));
         cluster.produceBatches(0, 1);
+    }
+
+    /** Each new leader stores a fault report, and those fill segments without records. */
+    @Test
+    void reportsTheDeletionOfLogEventsAfterTheLastRecord() {
+        LogCluster cluster = new LogCluster(5, 3, config -> config.withSegmentBytes(1_000));
+        cluster.getCoordinator().setRetention(Duration.ofSeconds(5), TopicInfo.UNLIMITED);
+        cluster.produceBatches(0, 1);
+        long recordMs = cluster.getSimulator().getCurrentTimeMs();
+        assertThat(resolveOffsets(cluster, recordMs).eventsDeletedThroughMs()).isZero();
+        for (int index = 0; index < 30; index++) {
+            cluster.getCoordinator().appointLeader(1, "log" + index % 3);
+            cluster.runForMs(1_000);
+        }
+        long lastReportMs = cluster.getSimulator().getCurrentTimeMs();
+        cluster.runForMs(60_000);
+        cluster.produceBatches(0, 1);
+
+        LogResponse.Offsets offsets = resolveOffsets(cluster, recordMs + 1_000);
+        assertThat(offsets.deletedThroughMs()).isBetween(recordMs - 1_000, recordMs);
+        assertThat(offsets.eventsDeletedThroughMs()).isBetween(recordMs + 15_000, lastReportMs);
+    }
+
+    private static LogResponse.Offsets resolveOffsets(LogCluster cluster, long timeMs) {
+        LogRequest request = new LogRequest.ResolveOffsets(1, 1, INPUT_TOPIC, 0, new int[] {0}, timeMs);
+        return (LogResponse.Offsets)
+                cluster.sendRequest(1, request, Unpooled.EMPTY_BUFFER).response();
     }
 
     private static List<String> listSpareFiles(LogCluster cluster, String nodeId) {

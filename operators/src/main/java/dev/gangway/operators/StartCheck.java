@@ -10,6 +10,7 @@ import dev.gangway.protocol.job.Watermarks;
 public final class StartCheck {
     private long untilMs = Watermarks.MIN;
     private long readFromMs = Watermarks.MIN;
+    private long eventsFromMs = Watermarks.MIN;
     private boolean ambiguous;
 
     private long startMs = Watermarks.MIN;
@@ -32,6 +33,15 @@ public final class StartCheck {
 
     public long getReadFromMs() {
         return readFromMs;
+    }
+
+    /** The next readers to start get every log event from this time on. */
+    public void setEventsFromMs(long timeMs) {
+        eventsFromMs = timeMs;
+    }
+
+    public long getEventsFromMs() {
+        return eventsFromMs;
     }
 
     /** The job cannot read its input again once it has rows, so a partition's watermark must be checked by then. */

@@ -9,6 +9,7 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.TrafficMeter;
 import dev.gangway.protocol.log.FetchStreams;
 import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.MalformedFrameException;
@@ -150,7 +151,8 @@ final class InboundConnection implements Connection.Listener {
             responder.sendNotLeader(request.shardId());
             return;
         }
-        InputRequests.resolveOffsets(leader, request, responder);
+        InputRequests.resolveOffsets(
+                leader, request, node.getTopology().supportsVersion(VersionRange.VERSION_8), responder);
     }
 
     private @Nullable Shard findInputShard(int shardId, long topologyVersion) {

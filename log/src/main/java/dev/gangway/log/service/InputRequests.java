@@ -1,14 +1,17 @@
 package dev.gangway.log.service;
 
 import dev.gangway.log.input.ReadClock;
+import dev.gangway.log.partition.SegmentIndex;
 import dev.gangway.log.partition.ShardIndex;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.Leader;
+import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.ResultCollector;
 import dev.gangway.protocol.log.FetchStreams;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** Answers the workers' reads of an input shard from its serving leader. */
 final class InputRequests {
@@ -87,7 +90,8 @@ final class InputRequests {
     }
 
     /** The offsets fix what a job reads, so they come from a confirmed leader, after every earlier trim. */
-    static void resolveOffsets(Leader leader, LogRequest.ResolveOffsets request, Responder responder) {
+    static void resolveOffsets(
+            Leader leader, LogRequest.ResolveOffsets request, boolean reportsDeletedEvents, Responder responder) {
         if (request.partitions().length == 0) {
             responder.sendResponse(
                     new LogResponse.Offsets(request.requestId(), new long[0], new long[0], Long.MIN_VALUE));
@@ -95,14 +99,15 @@ final class InputRequests {
         }
         leader.confirmLeadership(confirmed -> {
             if (confirmed) {
-                findOffsets(leader.getStore(), request, responder);
+                findOffsets(leader.getStore(), request, reportsDeletedEvents, responder);
             } else {
                 responder.sendNotLeader(request.shardId());
             }
         });
     }
 
-    private static void findOffsets(ShardStore store, LogRequest.ResolveOffsets request, Responder responder) {
+    private static void findOffsets(
+            ShardStore store, LogRequest.ResolveOffsets request, boolean reportsDeletedEvents, Responder responder) {
         long[] endOffsets = new long[request.partitions().length];
         ResultCollector<Long> collector = new ResultCollector<>(endOffsets.length, offset -> {}, results -> {
             if (results == null) {
@@ -115,8 +120,14 @@ final class InputRequests {
                         store.getState().getPartitions().findOrdinal(request.topicId(), request.partitions()[index]);
                 return Math.max(store.getIndex().getStartOffset(ordinal), results.get(index) - 1);
             });
-            responder.sendResponse(new LogResponse.Offsets(
-                    request.requestId(), offsets, endOffsets, findDeletedThroughMs(store, request)));
+            long deletedThroughMs = findDeletedThroughMs(store, request);
+            LongConsumer sendOffsets = eventsDeletedThroughMs -> responder.sendResponse(new LogResponse.Offsets(
+                    request.requestId(), offsets, endOffsets, deletedThroughMs, eventsDeletedThroughMs));
+            if (reportsDeletedEvents) {
+                findEventsDeletedThroughMs(store, Math.max(request.timestampMs(), deletedThroughMs + 1), sendOffsets);
+            } else {
+                sendOffsets.accept(0);
+            }
         });
         for (int index = 0; index < endOffsets.length; index++) {
             int resultIndex = index;
@@ -130,6 +141,33 @@ final class InputRequests {
                             .findPreviousEndOffset(batches.get(0), offset -> collector.setResult(resultIndex, offset));
                 }
             });
+        }
+    }
+
+    /**
+     * Yields the clock at the end of the deleted segments, which the first retained entry repeats. Without that entry, it yields an
+     * upper bound. It may yield 0 instead of a time before {@code readFromMs}.
+     */
+    private static void findEventsDeletedThroughMs(ShardStore store, long readFromMs, LongConsumer callback) {
+        SegmentIndex first = store.getIndex().getSegments().get(0);
+        long maxMs = first.getEndClockMs();
+        if (first.getBasePosition() == 0 || maxMs < readFromMs) {
+            callback.accept(0);
+        } else if (first.isGap()) {
+            callback.accept(maxMs);
+        } else {
+            // The whole entry has a snapshot of up to several MB.
+            store.getLog()
+                    .readRanges(new long[] {first.getBasePosition()}, new int[] {Entries.HEADER_BYTES}, header -> {
+                        long clockMs = maxMs;
+                        if (header != null) {
+                            clockMs = Entries.peekPosition(header) == first.getBasePosition()
+                                    ? Math.min(maxMs, Entries.getClockMs(header))
+                                    : maxMs;
+                            header.release();
+                        }
+                        callback.accept(clockMs);
+                    });
         }
     }
 

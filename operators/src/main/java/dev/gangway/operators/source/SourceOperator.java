@@ -97,8 +97,9 @@ public final class SourceOperator {
     }
 
     private PartitionReader createUncheckedReader(PartitionState state) {
-        if (state.nextOffset > 0 && state.committedWatermark < startCheck.getUntilMs()) {
-            state.watermark.beginCheck(startCheck.getReadFromMs());
+        boolean lacksEntries = state.nextOffset > 0 || startCheck.getEventsFromMs() > startCheck.getReadFromMs();
+        if (lacksEntries && state.committedWatermark < startCheck.getUntilMs()) {
+            state.watermark.beginCheck(startCheck.getReadFromMs(), startCheck.getEventsFromMs());
         }
         return new PartitionReader(this, state);
     }

@@ -39,8 +39,8 @@ public interface PartitionWatermark {
         return Long.MAX_VALUE;
     }
 
-    /** Declares that the reader lacks batches before {@code readFromMs}, on which the watermark may depend. */
-    default void beginCheck(long readFromMs) {}
+    /** Declares that the reader lacks batches before {@code readFromMs} and log events before {@code eventsFromMs}, on which the watermark may depend. */
+    default void beginCheck(long readFromMs, long eventsFromMs) {}
 
     /**
      * The end of the watermark's history after {@link #beginCheck}, while later values may differ from those of a reader that has

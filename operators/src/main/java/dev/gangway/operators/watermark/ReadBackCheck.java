@@ -22,9 +22,9 @@ final class ReadBackCheck {
     /** The clock at the first reset that all readers have, or {@link Watermarks#MAX}. */
     private long resetClockMs = Watermarks.MAX;
 
-    ReadBackCheck(JobSpec.Source source, long readFromMs) {
+    ReadBackCheck(JobSpec.Source source, long readFromMs, long eventsFromMs) {
         deadlineMs = readFromMs + source.computeWatermarkHistoryMs();
-        completeFromMs = readFromMs;
+        completeFromMs = Math.max(readFromMs, eventsFromMs);
         unknownHoldMs = source.computeMaxFaultHoldMs() + FaultHistory.EXPIRY_DELAY_MS;
     }
 

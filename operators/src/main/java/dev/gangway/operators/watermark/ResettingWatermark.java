@@ -88,8 +88,8 @@ public final class ResettingWatermark implements PartitionWatermark {
     }
 
     @Override
-    public void beginCheck(long readFromMs) {
-        check = new ReadBackCheck(source, readFromMs);
+    public void beginCheck(long readFromMs, long eventsFromMs) {
+        check = new ReadBackCheck(source, readFromMs, eventsFromMs);
     }
 
     @Override

@@ -19,7 +19,6 @@ import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.RecordBatches;
-import dev.gangway.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -96,48 +95,53 @@ class ReadBackPropertyTest {
         assertThat(count).isLessThan(formerCount);
     }
 
-    /** The log reports only the time of the last deleted record, which on an idle shard is long before the deleted report. */
+    /** On an idle shard, the last deleted record is long before the deleted report. */
     @Test
-    void readerThatLacksADeletedFaultReportHasItsHoldOrFailsItsCheck() throws Exception {
+    void readerThatLacksADeletedFaultReportHasItsHoldOrFailsItsCheck() {
         long reportMs = START_MS + 600_000;
         FaultReport report = new FaultReport(Set.of(), Set.of(Fault.RECONNECT), true, 0, 0);
-        LogEvent event = new LogEvent(LogEvent.Kind.FAULTS, reportMs, reportMs - 1, report.encodeReport());
-        assertKnownDifference(
-                createSource(Watermarks.MIN).buildSource(),
-                List.of(createBatch(START_MS, START_MS), new Entry(reportMs, 0, 0, 0, 0, new long[0], event)),
-                createBatch(reportMs + 5_000, reportMs));
+        JobSpec.Source source = createSource(Watermarks.MIN).buildSource();
+        Reader reference = new Reader(source);
+        reference.readEntry(createBatch(START_MS, START_MS));
+        reference.readEntry(new Entry(
+                reportMs,
+                0,
+                0,
+                0,
+                0,
+                new long[0],
+                new LogEvent(LogEvent.Kind.FAULTS, reportMs, reportMs - 1, report.encodeReport())));
+        Reader reader = new Reader(source);
+        reader.watermark.beginCheck(START_MS + 1, reportMs + 1);
+
+        Entry batch = createBatch(reportMs + 5_000, reportMs);
+        assertThat(reader.readEntry(batch)).isGreaterThan(reference.readEntry(batch));
+        assertThat(reader.watermark.getUncheckedFromMs()).isLessThan(reportMs);
+
+        Entry laterBatch = createBatch(reportMs + 200_000, reportMs + 200_000);
+        assertThat(reader.readEntry(laterBatch)).isEqualTo(reference.readEntry(laterBatch));
+        assertThat(reader.watermark.getUncheckedFromMs()).isEqualTo(Long.MAX_VALUE);
     }
 
+    /** A read-back begins after the deleted batch, or the job has a {@code Coverage} line. So no row depends on such a time. */
     @Test
-    void readerThatLacksABridgesDeletedProgressHasItsWatermarkOrFailsItsCheck() throws Exception {
+    void bridgesDeletedProgressChangesOnlyEffectiveTimesBeforeTheDeletedBatch() {
         JobSpec.Source source =
                 createSource(Watermarks.MIN).setMode(JobSpec.Mode.BRIDGED).buildSource();
-        assertKnownDifference(
-                source, List.of(createBatch(START_MS, START_MS)), createBatch(START_MS + 600_000, START_MS - 5_000));
+        for (long eventTimeMs = START_MS - 5_000; eventTimeMs <= START_MS + 5_000; eventTimeMs += 10) {
+            Reader reference = new Reader(source);
+            reference.readEntry(createBatch(START_MS, START_MS));
+            Entry batch = createBatch(START_MS + 600_000, eventTimeMs);
+            long expectedMs = Math.max(eventTimeMs, reference.readEntry(batch));
+            long effectiveTimeMs = Math.max(eventTimeMs, new Reader(source).readEntry(batch));
+
+            assertThat(Math.max(effectiveTimeMs, START_MS)).isEqualTo(Math.max(expectedMs, START_MS));
+        }
     }
 
     private static Entry createBatch(long appendTimeMs, long eventTimeMs) {
         return new Entry(
                 appendTimeMs, appendTimeMs, 7, 0, RecordBatches.FAULT_REPORTS_FLAG, new long[] {eventTimeMs}, null);
-    }
-
-    /** The first of {@code deletedEntries} is their only batch. */
-    private static void assertKnownDifference(JobSpec.Source source, List<Entry> deletedEntries, Entry batch)
-            throws Exception {
-        Reader reference = new Reader(source);
-        deletedEntries.forEach(reference::readEntry);
-        long expectedMs = Math.max(batch.eventTimesMs()[0], reference.readEntry(batch));
-        Reader reader = new Reader(source);
-        reader.watermark.beginCheck(deletedEntries.get(0).timeMs() + 1);
-        long effectiveTimeMs = Math.max(batch.eventTimesMs()[0], reader.readEntry(batch));
-        boolean isChecked = reader.watermark.getUncheckedFromMs() == Long.MAX_VALUE;
-
-        KnownIssue.expectFailure(
-                "deleted-fault-report",
-                "differs after the check",
-                () -> assertThat(isChecked && effectiveTimeMs != expectedMs)
-                        .as("differs after the check: effectiveTimeMs=%d expectedMs=%d", effectiveTimeMs, expectedMs)
-                        .isFalse());
     }
 
     private static long countLateRecords(List<Entry> entries, Reader reader) {
@@ -188,7 +192,7 @@ class ReadBackPropertyTest {
         long deadlineMs = readFromMs + source.computeWatermarkHistoryMs();
         boolean isDeleted = random.nextInt(3) == 0;
         Reader reader = new Reader(source);
-        reader.watermark.beginCheck(readFromMs);
+        reader.watermark.beginCheck(readFromMs, readFromMs);
         boolean passed = false;
         boolean differsAfterCheck = false;
         boolean differsAfterHistory = false;
@@ -254,7 +258,7 @@ class ReadBackPropertyTest {
             watermark.readState(input, version);
             assertThat(input.getRemaining()).isZero();
             if (version < PartitionWatermark.RESETS_STATE_VERSION) {
-                watermark.beginCheck(readFromMs);
+                watermark.beginCheck(readFromMs, readFromMs);
             }
         }
     }

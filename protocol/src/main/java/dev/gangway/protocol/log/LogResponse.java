@@ -1,6 +1,8 @@
 package dev.gangway.protocol.log;
 
 import dev.gangway.protocol.wire.MessageCodec;
+import dev.gangway.protocol.wire.Since;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.List;
 
 /** Responses to {@link LogRequest}. A leader answers {@code RETRY} rather than hold a read for more than a second. */
@@ -77,6 +79,17 @@ public sealed interface LogResponse {
      * In the order of the request's partitions.
      *
      * @param deletedThroughMs the largest append time that retention has deleted from them; the smallest long if none
+     * @param eventsDeletedThroughMs retention has deleted no log event after this time; 0 if none that the reader needs
      */
-    record Offsets(long requestId, long[] offsets, long[] endOffsets, long deletedThroughMs) implements LogResponse {}
+    record Offsets(
+            long requestId,
+            long[] offsets,
+            long[] endOffsets,
+            long deletedThroughMs,
+            @Since(VersionRange.VERSION_8) long eventsDeletedThroughMs)
+            implements LogResponse {
+        public Offsets(long requestId, long[] offsets, long[] endOffsets, long deletedThroughMs) {
+            this(requestId, offsets, endOffsets, deletedThroughMs, 0);
+        }
+    }
 }
