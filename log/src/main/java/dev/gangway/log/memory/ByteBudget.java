@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *       that release nothing leave a part of the budget to the others.
  *   <li>All accounts wait once the limit is reached. Only reservations of up to {@link #SMALL_BYTES} continue, up to 1.5
  *       times the limit. The last reservation may exceed a share or the limit, so an item of any size is served.
+ *   <li>The limit shrinks to the guaranteed part while other budgets use up the {@link SharedBudget}.
  *   <li>The reservations of an account are granted in order, and waiting accounts take turns.
  *   <li>A waiting reservation holds nothing, so waits cannot form a cycle.
  * </ul>
@@ -26,17 +27,25 @@ public final class ByteBudget {
 
     private final EventLoop loop;
     private final int shareCount;
+    private final SharedBudget shared;
     private final Set<Account> waitingAccounts = new LinkedHashSet<>();
 
     private long limitBytes;
     private long usedBytes;
+    private long sharedBytes;
     private boolean grantsScheduled;
 
     /** A share is the unused bytes divided by {@code shareCount}. */
     public ByteBudget(EventLoop loop, long limitBytes, int shareCount) {
+        this(loop, limitBytes, shareCount, SharedBudget.createUnlimited());
+    }
+
+    public ByteBudget(EventLoop loop, long limitBytes, int shareCount, SharedBudget shared) {
+        this.shared = shared;
         this.loop = loop;
         this.limitBytes = limitBytes;
         this.shareCount = shareCount;
+        shared.addReleaseListener(this::scheduleGrants);
     }
 
     public Account openAccount() {
@@ -48,6 +57,22 @@ public final class ByteBudget {
             scheduleGrants();
         }
         limitBytes = byteCount;
+        updateSharedBytes();
+    }
+
+    private void updateSharedBytes() {
+        long previousBytes = sharedBytes;
+        sharedBytes = Math.max(0, usedBytes - SharedBudget.computeGuaranteedBytes(limitBytes));
+        shared.addBytes(sharedBytes - previousBytes);
+    }
+
+    /** Only small reservations may use the last third of the guaranteed part, as they may exceed the limit by half. */
+    private long computeLimitBytes(boolean isSmall) {
+        long guaranteedBytes = SharedBudget.computeGuaranteedBytes(limitBytes);
+        long availableBytes = guaranteedBytes + sharedBytes + shared.getFreeBytes();
+        return isSmall
+                ? Math.min(limitBytes + limitBytes / 2, availableBytes)
+                : Math.min(limitBytes, availableBytes - guaranteedBytes / 3);
     }
 
     long getUsedBytes() {
@@ -55,7 +80,7 @@ public final class ByteBudget {
     }
 
     public boolean isExhausted() {
-        return usedBytes >= limitBytes;
+        return usedBytes >= computeLimitBytes(false);
     }
 
     boolean hasWaitingAccount() {
@@ -63,7 +88,7 @@ public final class ByteBudget {
     }
 
     private long getShareBytes() {
-        return Math.max(SMALL_BYTES, (limitBytes - usedBytes) / shareCount);
+        return Math.max(SMALL_BYTES, (computeLimitBytes(false) - usedBytes) / shareCount);
     }
 
     /** In a task of its own, because bytes are released in the middle of other changes of state. */
@@ -124,13 +149,13 @@ public final class ByteBudget {
         }
 
         boolean canReserve(int byteCount) {
-            return accountBytes < getShareBytes()
-                    && usedBytes < (byteCount <= SMALL_BYTES ? limitBytes + limitBytes / 2 : limitBytes);
+            return accountBytes < getShareBytes() && usedBytes < computeLimitBytes(byteCount <= SMALL_BYTES);
         }
 
         private void addBytes(long byteCount) {
             accountBytes += byteCount;
             usedBytes += byteCount;
+            updateSharedBytes();
             if (byteCount < 0) {
                 scheduleGrants();
             }

@@ -15,7 +15,7 @@ public final class IndexBudget {
     private static final int REBUILD_PERCENT = 3;
 
     /** Of direct memory, for reads and again for writes of index files. */
-    private static final long MAX_BUFFER_BYTES = 16 << 20;
+    static final long MAX_BUFFER_BYTES = 16 << 20;
 
     private final MemoryPool partitions;
     private final MemoryPool batchIndexes;

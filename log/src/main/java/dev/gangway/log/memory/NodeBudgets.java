@@ -1,21 +1,33 @@
 package dev.gangway.log.memory;
 
 import dev.gangway.runtime.EventLoop;
+import dev.gangway.runtime.Network;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
  * The memory that a log node uses for its indexes, workers and other log nodes, in fractions of its heap size. Each kind of work has a
- * budget of its own, so a restore or a follower's backlog delays no input.
+ * budget of its own, so a restore or a follower's backlog delays no input. A {@link SharedBudget} fits them into the direct memory.
  */
 public final class NodeBudgets {
+    public static final long MAX_WAITING_KAFKA_BYTES = 64 << 20;
+    public static final long MAX_KAFKA_RESPONSE_BYTES = 128 << 20;
+
+    /** That of the smallest supported heap. {@code cluster start} grants it to a smaller one too. */
+    private static final long MIN_DIRECT_MEMORY_BYTES = 512 << 20;
+
     /** Below a worker's own timeout of 3 s, after which the waiting ones would lose their turns. */
     private static final long STALL_TIMEOUT_MS = 2_000;
 
     /** A follower of release 0.6.0 has no {@link ReceivedEntries}, and may have the smallest heap, of 512 MiB. */
     private static final long MAX_HEAP_BYTES_PER_FOLLOWER = 256 << 20;
 
+    /** Of the Kafka clients' incomplete frames and waiting requests, and of the index files' buffers. */
+    private static final long FIXED_BYTES =
+            Network.MAX_PARTIAL_CLIENT_BYTES + MAX_WAITING_KAFKA_BYTES + 2 * IndexBudget.MAX_BUFFER_BYTES;
+
     private final EventLoop loop;
+    private final SharedBudget shared;
     private final long heapBytes;
     private final ResponseBudget input;
     private final ResponseBudget changelogs;
@@ -42,14 +54,25 @@ public final class NodeBudgets {
     public NodeBudgets(EventLoop loop, long heapBytes) {
         this.loop = loop;
         this.heapBytes = heapBytes;
-        input = new ResponseBudget(loop, heapBytes / 8, 4, STALL_TIMEOUT_MS);
-        changelogs = new ResponseBudget(loop, heapBytes / 8, 8, STALL_TIMEOUT_MS);
-        repairs = new ResponseBudget(loop, heapBytes / 32, 8, STALL_TIMEOUT_MS);
-        segmentCopies = new ByteBudget(loop, heapBytes / 32, 1);
-        unsyncedEntries = new ByteBudget(loop, heapBytes / 8 * 3, 1);
-        receivedEntries = new ByteBudget(loop, heapBytes / 4, 1);
-        requests = new ByteBudget(loop, heapBytes / 8, 1);
+        // The limits below, with those of all peers, add up to 1.36 times the heap size.
+        shared = new SharedBudget(computeTotalBytes(heapBytes), heapBytes / 8 * 11 + MAX_KAFKA_RESPONSE_BYTES);
+        input = new ResponseBudget(loop, heapBytes / 8, 4, STALL_TIMEOUT_MS, shared);
+        changelogs = new ResponseBudget(loop, heapBytes / 8, 8, STALL_TIMEOUT_MS, shared);
+        repairs = new ResponseBudget(loop, heapBytes / 32, 8, STALL_TIMEOUT_MS, shared);
+        segmentCopies = new ByteBudget(loop, heapBytes / 32, 1, shared);
+        unsyncedEntries = new ByteBudget(loop, heapBytes / 8 * 3, 1, shared);
+        receivedEntries = new ByteBudget(loop, heapBytes / 4, 1, shared);
+        requests = new ByteBudget(loop, heapBytes / 8, 1, shared);
         indexes = new IndexBudget(loop, heapBytes);
+    }
+
+    /** The cache takes at most 3/16, and background reads 1/32. */
+    static long computeTotalBytes(long heapBytes) {
+        return Math.max(heapBytes, MIN_DIRECT_MEMORY_BYTES) / 32 * 25 - FIXED_BYTES;
+    }
+
+    public SharedBudget getShared() {
+        return shared;
     }
 
     public IndexBudget getIndexes() {
@@ -94,7 +117,9 @@ public final class NodeBudgets {
         return budgetsByPeerId.computeIfAbsent(
                 peerId,
                 id -> applyLimits(new PeerBudgets(
-                        new ByteBudget(loop, 0, 1), new ByteBudget(loop, 0, 1), new ByteBudget(loop, 0, 1))));
+                        new ByteBudget(loop, 0, 1, shared),
+                        new ByteBudget(loop, 0, 1, shared),
+                        new ByteBudget(loop, 0, 1, shared))));
     }
 
     public void setLogNodeCount(int nodeCount) {

@@ -23,6 +23,8 @@ public final class ResponseBudget {
 
     private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    private static final long REFRESH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final EventLoop loop;
     private final ByteBudget budget;
     private final long updateThresholdBytes;
@@ -32,11 +34,12 @@ public final class ResponseBudget {
     private final Set<Account> sendingAccounts = new LinkedHashSet<>();
 
     private boolean pollScheduled;
+    private boolean refreshScheduled;
 
-    public ResponseBudget(EventLoop loop, long limitBytes, int shareCount, long stallTimeoutMs) {
+    public ResponseBudget(EventLoop loop, long limitBytes, int shareCount, long stallTimeoutMs, SharedBudget shared) {
         this.loop = loop;
         this.stallTimeoutMs = stallTimeoutMs;
-        budget = new ByteBudget(loop, limitBytes, shareCount);
+        budget = new ByteBudget(loop, limitBytes, shareCount, shared);
         updateThresholdBytes = limitBytes / UPDATE_THRESHOLD_DIVISOR;
     }
 
@@ -57,6 +60,18 @@ public final class ResponseBudget {
                 closeStalledConnections();
                 pollScheduled = false;
                 schedulePoll();
+            });
+        }
+    }
+
+    /** Outdated counts would take the shared bytes from other budgets, even after the last request of this one. */
+    private void scheduleRefresh() {
+        if (!refreshScheduled && budget.getUsedBytes() >= updateThresholdBytes) {
+            refreshScheduled = true;
+            loop.scheduleTask(REFRESH_INTERVAL_NS, () -> {
+                updateAccounts();
+                refreshScheduled = false;
+                scheduleRefresh();
             });
         }
     }
@@ -139,6 +154,7 @@ public final class ResponseBudget {
             }
             unsentBytes = byteCount;
             bytes.setHeldBytes(byteCount);
+            scheduleRefresh();
             return byteCount;
         }
     }

@@ -2,6 +2,7 @@ package dev.gangway.log.node;
 
 import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.log.fault.ProducerClient;
+import dev.gangway.log.memory.SharedBudget;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
@@ -115,6 +116,9 @@ public interface PartitionService {
 
     /** Lets a pending request time out as soon as the coordinator is silent, possibly within this call. */
     void expediteRequest(long requestId);
+
+    /** The direct memory that responses share with the other work of the node. */
+    SharedBudget getSharedBudget();
 
     enum AbortReason {
         /** The node is at a limit, so the client's next connection may fail too. Concerns every topic that it may write. */

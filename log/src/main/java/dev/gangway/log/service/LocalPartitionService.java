@@ -3,6 +3,7 @@ package dev.gangway.log.service;
 import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.log.fault.ProducerClient;
 import dev.gangway.log.input.InputWriter;
+import dev.gangway.log.memory.SharedBudget;
 import dev.gangway.log.node.NodeServices;
 import dev.gangway.log.node.PartitionService;
 import dev.gangway.log.partition.BatchQuery;
@@ -359,6 +360,11 @@ final class LocalPartitionService implements PartitionService {
     @Override
     public void expediteRequest(long requestId) {
         coordinatorRequests.expediteRequest(requestId);
+    }
+
+    @Override
+    public SharedBudget getSharedBudget() {
+        return node.getBudgets().getShared();
     }
 
     private @Nullable TopicInfo findTopic(int topicId, int partition) {

@@ -3,6 +3,7 @@ package dev.gangway.log.kafka;
 import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.log.fault.ClientQueueMonitor;
 import dev.gangway.log.fault.ProducerClient;
+import dev.gangway.log.memory.SharedBudget;
 import dev.gangway.log.node.PartitionService;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
@@ -407,5 +408,10 @@ final class InMemoryCluster {
         /** The reply is already scheduled. */
         @Override
         public void expediteRequest(long requestId) {}
+
+        @Override
+        public SharedBudget getSharedBudget() {
+            return SharedBudget.createUnlimited();
+        }
     }
 }

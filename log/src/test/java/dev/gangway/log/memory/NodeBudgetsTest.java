@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.log.node.LogNodeConfig;
 import dev.gangway.runtime.EventLoop;
+import dev.gangway.runtime.Network;
 import dev.gangway.simulatedruntime.Simulator;
-import dev.gangway.testsupport.KnownIssue;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -15,9 +16,9 @@ class NodeBudgetsTest {
 
     private long grantedBytes;
 
-    /** The smallest node has as much direct memory as heap. Its Kafka clients and its cache need more than this counts. */
+    /** The smallest node has as much direct memory as heap. */
     @Test
-    void allBudgetsTogetherFitTheDirectMemoryOfTheSmallestNode() throws Exception {
+    void allBudgetsTogetherFitTheDirectMemoryOfTheSmallestNode() {
         EventLoop loop =
                 new Simulator(1).addHost("log").start().createEnvironment().loop();
         NodeBudgets budgets = new NodeBudgets(loop, LogNodeConfig.DEFAULT_HEAP_BYTES);
@@ -42,12 +43,33 @@ class NodeBudgetsTest {
             }
         }
 
-        KnownIssue.expectFailure(
-                "log-budget-sum",
-                "granted bytes",
-                () -> assertThat(grantedBytes)
-                        .as("granted bytes")
-                        .isLessThanOrEqualTo(LogNodeConfig.DEFAULT_HEAP_BYTES));
+        // The last reservation of each of the nine budgets may exceed its limit.
+        assertThat(grantedBytes)
+                .isLessThanOrEqualTo(NodeBudgets.computeTotalBytes(LogNodeConfig.DEFAULT_HEAP_BYTES) + 9 * ITEM_BYTES);
+        assertThat(grantedBytes
+                        + LogNodeConfig.DEFAULT_CACHE_BYTES
+                        + Network.MAX_PARTIAL_CLIENT_BYTES
+                        + NodeBudgets.MAX_WAITING_KAFKA_BYTES)
+                .isLessThanOrEqualTo(LogNodeConfig.DEFAULT_HEAP_BYTES);
+    }
+
+    @Test
+    void budgetKeepsItsGuaranteedPartAndGetsTheBytesThatAnotherHasSent() {
+        Simulator simulator = new Simulator(1);
+        EventLoop loop = simulator.addHost("log").start().createEnvironment().loop();
+        NodeBudgets budgets = new NodeBudgets(loop, LogNodeConfig.DEFAULT_HEAP_BYTES);
+        long[] unsentBytes = {LogNodeConfig.DEFAULT_HEAP_BYTES};
+        budgets.getChangelogs().openAccount(() -> unsentBytes[0], () -> {}).updateUnsentBytes();
+
+        for (int index = 0; index < ACCOUNT_COUNT; index++) {
+            budgets.getSegmentCopies().openAccount().reserveBytes(ITEM_BYTES, ITEM_BYTES, this::countReservation);
+        }
+        simulator.runFor(Duration.ofSeconds(1));
+        assertThat(grantedBytes).isEqualTo(ITEM_BYTES);
+
+        unsentBytes[0] = 0;
+        simulator.runFor(Duration.ofSeconds(1));
+        assertThat(grantedBytes).isEqualTo(LogNodeConfig.DEFAULT_HEAP_BYTES / 32);
     }
 
     private void countReservation(ByteBudget.Reservation reservation) {

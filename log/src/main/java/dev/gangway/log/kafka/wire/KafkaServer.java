@@ -1,5 +1,6 @@
 package dev.gangway.log.kafka.wire;
 
+import dev.gangway.log.memory.NodeBudgets;
 import dev.gangway.log.memory.ResponseBudget;
 import dev.gangway.log.node.PartitionService;
 import dev.gangway.log.node.PartitionService.AbortReason;
@@ -22,8 +23,6 @@ public final class KafkaServer {
     /** Connections beyond {@link #MAX_CONNECTIONS} stay until they produce or fetch, since only a producer's refusal needs a hold. */
     private static final int MAX_EXCESS_CONNECTIONS = 256;
 
-    private static final long MAX_WAITING_REQUEST_BYTES = 64 << 20;
-    private static final long MAX_RESPONSE_BYTES = 128 << 20;
     private static final int RESPONSE_SHARE_COUNT = 16;
     private static final long STALL_TIMEOUT_MS = 1_000;
 
@@ -31,7 +30,7 @@ public final class KafkaServer {
     private final ApiTable apis;
     private final PartitionService service;
     private final ResponseBudget responses;
-    private final ConnectionBudget requests = new ConnectionBudget(MAX_WAITING_REQUEST_BYTES);
+    private final ConnectionBudget requests = new ConnectionBudget(NodeBudgets.MAX_WAITING_KAFKA_BYTES);
     private final Map<Long, KafkaConnection> connectionsById = new LinkedHashMap<>();
 
     /** Oldest first. They are in {@link #connectionsById} too. */
@@ -41,7 +40,12 @@ public final class KafkaServer {
         this.environment = environment;
         this.apis = apis;
         this.service = service;
-        responses = new ResponseBudget(environment.loop(), MAX_RESPONSE_BYTES, RESPONSE_SHARE_COUNT, STALL_TIMEOUT_MS);
+        responses = new ResponseBudget(
+                environment.loop(),
+                NodeBudgets.MAX_KAFKA_RESPONSE_BYTES,
+                RESPONSE_SHARE_COUNT,
+                STALL_TIMEOUT_MS,
+                service.getSharedBudget());
     }
 
     public void startListener(Address address) {
