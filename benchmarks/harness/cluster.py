@@ -66,14 +66,14 @@ class Cluster:
         )
         self.run_command("topic", "create", topic, "--partitions", options.partitions)
 
-    def separate_workers(self) -> None:
-        """Restarts each worker on its own loopback address, so that the engine treats it as another host."""
+    def separate_workers(self, workers_per_host: int = 1) -> None:
+        """Restarts each workers_per_host workers on their own loopback address, which the engine treats as another host."""
         for index, (node_id, pid) in enumerate(self.find_pids("worker").items()):
             command, variables = (Path(f"/proc/{pid}/{name}").read_bytes().split(b"\0")[:-1] for name in ("cmdline", "environ"))
             cores = ",".join(map(str, os.sched_getaffinity(pid)))
             os.kill(pid, signal.SIGKILL)
             config_file = self.directory / f"config/{node_id}.yaml"
-            host = IPv4Address("127.0.1.1") + index
+            host = IPv4Address("127.0.1.1") + index // workers_per_host
             config_file.write_text(re.sub(r"(?m)^(address: \W?)127\.0\.0\.1", rf"\g<1>{host}", config_file.read_text()))
             with (self.directory / f"logs/{node_id}.log").open("a") as log:
                 subprocess.run(

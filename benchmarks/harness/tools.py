@@ -42,10 +42,10 @@ class Tools:
         with suppress(OSError):
             Path(f"/proc/{self.processes[name].pid}/autogroup").write_text(str(niceness))
 
-    def start_load(self, name: str, rate: int, arguments: list[Any], extra_java_options: str = "") -> float:
+    def start_load(self, name: str, rate: int, arguments: list[Any], extra_java_options: str = "", min_producer_count: int = 4) -> float:
         """Returns the time of the load's first event, in epoch seconds."""
-        producer_count = max(rate // EVENTS_PER_PRODUCER, 4)
-        heap_mib = producer_count * LOAD_HEAP_MIB_PER_PRODUCER
+        producer_count = max(rate // EVENTS_PER_PRODUCER, min_producer_count)
+        heap_mib = max(rate // EVENTS_PER_PRODUCER, 4) * LOAD_HEAP_MIB_PER_PRODUCER
         java_options = LOAD_JAVA_OPTIONS.format(heap=heap_mib, young=heap_mib // 4) + " " + extra_java_options
         self.start_tool(name, ["load", "--rate", rate, "--producers", producer_count, *arguments], java_options)
         match = self.wait_until(lambda: re.search(r"start_time_ms=(\d+) ", self.get_output_path(name).read_text()))
