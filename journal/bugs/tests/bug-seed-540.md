@@ -11,7 +11,7 @@ and its changelog was over 35 s behind while the rows of its partition were curr
 
 **The test was wrong.** It scales the bytes of a part by 1/20,000, but not its round trip. With the real limit, a key group needs 800 MB/s of changelog to send every step in parts.
 Seed 4001025 of `c2975c32` showed the same with `include`: its changelog advanced at 0.6 times real time, and the seed passes with 1,600 bytes.
-So all seeds with rules get ranges of that size. Their workload, faults and time limits are unchanged. Sending parts without waiting was rejected: a part could then follow another writer's.
+So all seeds with rules get ranges of that size. Their workload, faults and time limits are unchanged. Sending parts without waiting was rejected: a part could then follow another writer's. [That was solved later](../workers/bug-A62-one-part-for-each-round-trip.md), and the seeds have 400 bytes again.
 
 ## Seed 4000620: the copies do refuse each other
 

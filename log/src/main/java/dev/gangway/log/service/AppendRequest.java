@@ -8,7 +8,8 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /** A worker's append. It waits while the shard has no elected leader here, or lacks the writer's fence. */
-record AppendRequest(Shard shard, LogRequest.Append request, ByteBuf payload, Responder responder)
+record AppendRequest(
+        Shard shard, LogRequest.Append request, List<LogRequest.PartLink> links, ByteBuf payload, Responder responder)
         implements WaitingRequests.Request {
     @Override
     public boolean tryComplete() {
@@ -40,7 +41,7 @@ record AppendRequest(Shard shard, LogRequest.Append request, ByteBuf payload, Re
         } else if (!hasAllPartitions()) {
             responder.sendRetry("shardId=" + request.shardId() + " does not hold every partition of the append");
         } else {
-            answerAfterCommit(leader, writer.appendRanges(responder.connection(), request.ranges(), payload));
+            answerAfterCommit(leader, writer.appendRanges(responder.connection(), request.ranges(), links, payload));
         }
         payload.release();
         return true;

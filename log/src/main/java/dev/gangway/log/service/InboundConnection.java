@@ -15,6 +15,7 @@ import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one connection to the node's internal port: a worker's requests, or another log node's messages. */
@@ -72,7 +73,9 @@ final class InboundConnection implements Connection.Listener {
         } else if (request instanceof LogRequest.Relay relayRequest) {
             startRelay(relayRequest.targetId());
         } else if (request instanceof LogRequest.Append append) {
-            handleAppend(append, frame, responder);
+            handleAppend(append, List.of(), frame, responder);
+        } else if (request instanceof LogRequest.LinkedAppend linked) {
+            handleAppend(linked.append(), linked.links(), frame, responder);
         } else if (request instanceof LogRequest.FetchInput fetch) {
             handleFetchInput(fetch, responder);
         } else if (request instanceof LogRequest.FetchChangelog fetch) {
@@ -100,13 +103,14 @@ final class InboundConnection implements Connection.Listener {
         }
     }
 
-    private void handleAppend(LogRequest.Append request, ByteBuf payload, Responder responder) {
+    private void handleAppend(
+            LogRequest.Append request, List<LogRequest.PartLink> links, ByteBuf payload, Responder responder) {
         JobWriter.validatePayload(request.ranges(), payload);
         Shard shard = shards.findShard(request.shardId());
         if (shard == null) {
             responder.sendNotLeader(request.shardId());
         } else {
-            shard.submitRequest(new AppendRequest(shard, request, payload.retainedSlice(), responder));
+            shard.submitRequest(new AppendRequest(shard, request, links, payload.retainedSlice(), responder));
         }
     }
 

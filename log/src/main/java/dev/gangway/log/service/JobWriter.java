@@ -10,6 +10,7 @@ import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
 import dev.gangway.protocol.cluster.JobFence;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.log.AcceptedParts;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.OutputPosition;
@@ -33,6 +34,7 @@ final class JobWriter {
     private final LogClock clock;
     private final LongSupplier nanoClock;
     private final AppendRounds rounds;
+    private final AcceptedParts parts = new AcceptedParts();
 
     JobWriter(Leader leader, TopicKind kind, LogClock clock, LongSupplier nanoClock) {
         this.leader = leader;
@@ -60,7 +62,8 @@ final class JobWriter {
      * Appends, as one entry, the validated ranges that continue their partitions, and returns the others. Does not
      * release {@code payload}.
      */
-    List<LogResponse.Refusal> appendRanges(Connection writer, List<LogRequest.Range> ranges, ByteBuf payload) {
+    List<LogResponse.Refusal> appendRanges(
+            Connection writer, List<LogRequest.Range> ranges, List<LogRequest.PartLink> links, ByteBuf payload) {
         List<LogResponse.Refusal> refusals = new ArrayList<>(0);
         List<AcceptedRange> accepted = new ArrayList<>(ranges.size());
         PartitionTable partitions = state.getPartitions();
@@ -70,7 +73,7 @@ final class JobWriter {
             ByteBuf batches = payload.readSlice(range.byteCount());
             int ordinal = partitions.findOrdinal(range.topicId(), range.partition());
             OutputPosition position = state.getJob().getPosition(ordinal, range);
-            if (range.continuesAt(position)) {
+            if (range.continuesAt(position) && parts.tryAcceptRange(writer, range, rangeIndex, links)) {
                 long firstOffset = Math.max(partitions.getNextOffset(ordinal), leader.getOffsetFloor());
                 accepted.add(new AcceptedRange(range, batches, firstOffset));
                 rowTimeMs = Math.max(rowTimeMs, range.end().time());

@@ -1,6 +1,8 @@
 package dev.gangway.protocol.log;
 
 import dev.gangway.protocol.wire.MessageCodec;
+import dev.gangway.protocol.wire.Since;
+import dev.gangway.protocol.wire.VersionRange;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,7 @@ public sealed interface LogRequest {
     MessageCodec<LogRequest> CODEC = new MessageCodec<>(
             LogFormats.VERSION,
             List.of(LogFormats.APPEND, LogFormats.FETCH_INPUT, LogFormats.FETCH_CHANGELOG),
-            List.of(ResolveOffsets.class, Hello.class, Relay.class));
+            List.of(ResolveOffsets.class, Hello.class, Relay.class, LinkedAppend.class));
 
     long requestId();
 
@@ -54,6 +56,26 @@ public sealed interface LogRequest {
      * @param fence see {@link dev.gangway.protocol.cluster.JobFence}
      */
     record Append(long requestId, int shardId, long fence, List<Range> ranges) implements LogRequest {}
+
+    /** An {@link Append} with parts of changelog steps, which need not wait for the answers to the parts before them. */
+    @Since(VersionRange.VERSION_8)
+    record LinkedAppend(Append append, List<PartLink> links) implements LogRequest {
+        @Override
+        public long requestId() {
+            return append.requestId();
+        }
+    }
+
+    /**
+     * Identifies the part of a changelog step at {@code rangeIndex}. Two writers' parts have equal positions and different entries, so
+     * a position does not show whose part it follows.
+     *
+     * @param partId positive, and unique among the parts on its connection
+     * @param previousPartId unless it is {@link #NO_PART}, the leader refuses the part if it has not accepted that one from this connection
+     */
+    record PartLink(int rangeIndex, long partId, long previousPartId) {
+        public static final long NO_PART = 0;
+    }
 
     /**
      * The rows of one partition from {@code start} up to {@code end}; at least one, except in a query. The writer knows that the log lacks

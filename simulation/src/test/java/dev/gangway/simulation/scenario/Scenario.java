@@ -70,11 +70,8 @@ public record Scenario(
         ClusterShape shape = ClusterShape.generateShape(random, jobs, failoverOnly);
         int replicas = Math.floorMod(seed, TWO_COPIES_SEED_PERIOD) == 0 ? 2 : 1;
         jobs.set(0, jobs.get(0).replaceReplicas(replicas));
-        // A larger changelog step takes one round trip for each part, so only a burst may exceed a range. Rules make
-        // the entries larger.
-        int smallRangeBytes = SMALL_RANGE_BYTES * (Math.floorMod(seed, RULES_SEED_PERIOD) == 0 ? 4 : 1);
         Experiments experiments = Math.floorMod(seed, SMALL_RANGES_SEED_PERIOD) < 2
-                ? shape.experiments().replaceMaxRangeBytes(smallRangeBytes)
+                ? shape.experiments().replaceMaxRangeBytes(SMALL_RANGE_BYTES)
                 : shape.experiments();
         if (Math.floorMod(seed, SPILL_SEED_PERIOD) == 1) {
             experiments = experiments.spillBeyond(MIN_HOT_BYTES << Math.floorMod(seed / SPILL_SEED_PERIOD, 8));

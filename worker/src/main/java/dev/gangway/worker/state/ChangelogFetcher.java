@@ -17,6 +17,9 @@ import java.util.function.Consumer;
 public final class ChangelogFetcher {
     private static final int FETCH_BYTES = 1 << 20;
 
+    /** Less saves no memory beside the request's own, and takes a round trip for each small batch or part of a step. */
+    private static final int MIN_FETCH_BYTES = 1 << 10;
+
     /** The responses of running tasks wait behind a copy's on their loop's connection. */
     private static final int SHARED_LOOP_FETCH_BYTES = 256 << 10;
 
@@ -117,7 +120,8 @@ public final class ChangelogFetcher {
 
     void requestBatches(
             KeyGroupId id, long afterTimestamp, long maxTimestamp, int maxBytes, Consumer<Batches> callback) {
-        requestBatches(id, afterTimestamp, maxBytes, new StepCollector(maxTimestamp), callback);
+        requestBatches(
+                id, afterTimestamp, Math.max(MIN_FETCH_BYTES, maxBytes), new StepCollector(maxTimestamp), callback);
     }
 
     private void requestBatches(

@@ -10,6 +10,7 @@ import dev.gangway.operators.state.ChangelogWriter;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.LogRequest;
@@ -26,10 +27,15 @@ class BatchLimitTest {
     static final int TOPIC_ID = 1;
 
     static OutputAppender createAppender(TopicKind kind, int maxRangeBytes, MemoryAccount memory) {
+        return createAppender(kind, maxRangeBytes, memory, 0);
+    }
+
+    static OutputAppender createAppender(TopicKind kind, int maxRangeBytes, MemoryAccount memory, int clusterVersion) {
         Environment environment = new Simulator(1).addHost("worker").start().createEnvironment();
         LogClient log = new LogClient(environment);
         TopicInfo topic = new TopicInfo(TOPIC_ID, "topic", kind, 4, List.of(1), 1000, TopicInfo.UNLIMITED);
-        log.updateTopology(new LogTopology("cluster", 1, List.of(), List.of(topic), List.of()));
+        log.updateTopology(new LogTopology(
+                "cluster", 1, List.of(), List.of(topic), List.of(), ShardDeletions.NONE, clusterVersion));
         return new OutputAppender(
                 environment.loop(), log, 1, 10, 50, 1 << 20, maxRangeBytes, memory, () -> {}, reason -> {});
     }

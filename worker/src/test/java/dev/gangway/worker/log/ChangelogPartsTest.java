@@ -9,8 +9,10 @@ import dev.gangway.operators.state.ChangelogWriter;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.AcceptedParts;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.OutputPosition;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.worker.state.StoredChangelog;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,7 +24,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Two attempts race for one changelog partition. They order the entries of a millisecond differently, and split steps
- * into different parts. Requests and answers are reordered, and some requests arrive twice.
+ * into different parts. Requests and answers are reordered, and some requests arrive twice. A new leader forgets the accepted parts.
+ * An attempt sends parts in advance, or waits for each answer as before cluster version 8.
  */
 class ChangelogPartsTest {
     private static final int END_TIME = 100;
@@ -31,6 +34,7 @@ class ChangelogPartsTest {
     private final int[] entryCountsByTime = new int[END_TIME];
     private final StoredChangelog changelog = new StoredChangelog();
     private OutputPosition logPosition = OutputPosition.MIN;
+    private AcceptedParts parts = new AcceptedParts();
 
     static LongStream listSeeds() {
         return LongStream.rangeClosed(1, 100);
@@ -51,6 +55,7 @@ class ChangelogPartsTest {
             Attempt attempt = count < firstActionCount && random.nextInt(3) > 0 ? first : second;
             long previousTime = attempt.writer.getDurableTime();
             attempt.runAction();
+            parts = random.nextInt(100) == 0 ? new AcceptedParts() : parts;
             if (attempt.writer.getDurableTime() > previousTime) {
                 assertEntries(attempt.writer.getDurableTime(), random);
             }
@@ -80,8 +85,9 @@ class ChangelogPartsTest {
                 .toList();
     }
 
-    private boolean appendRange(LogRequest.Range range, List<byte[]> batches) {
-        boolean accepted = range.continuesAt(logPosition);
+    private boolean appendRange(
+            Attempt sender, LogRequest.Range range, List<LogRequest.PartLink> links, List<byte[]> batches) {
+        boolean accepted = range.continuesAt(logPosition) && parts.tryAcceptRange(sender, range, 0, links);
         if (accepted) {
             logPosition = range.end();
             batches.forEach(changelog::appendBatch);
@@ -93,11 +99,17 @@ class ChangelogPartsTest {
         final Random random;
         final PartitionWriter writer;
         final List<Runnable> messages = new ArrayList<>();
+        final boolean linksParts;
         int sealedTime;
 
         Attempt(Random random, int maxRangeBytes) {
             this.random = random;
-            writer = BatchLimitTest.createAppender(TopicKind.CHANGELOG, maxRangeBytes, MemoryAccount.createUnlimited())
+            linksParts = random.nextInt(4) > 0;
+            writer = BatchLimitTest.createAppender(
+                            TopicKind.CHANGELOG,
+                            maxRangeBytes,
+                            MemoryAccount.createUnlimited(),
+                            linksParts ? VersionRange.VERSION_8 : 0)
                     .createWriter(BatchLimitTest.TOPIC_ID, 0, ChangelogBatches::cutRange, 0, Watermarks.MIN);
         }
 
@@ -108,7 +120,8 @@ class ChangelogPartsTest {
             } else if (choice < 4) {
                 sendRange();
             } else if (!messages.isEmpty()) {
-                messages.remove(random.nextInt(messages.size())).run();
+                messages.remove(random.nextBoolean() ? 0 : random.nextInt(messages.size()))
+                        .run();
             }
         }
 
@@ -136,13 +149,14 @@ class ChangelogPartsTest {
             List<byte[]> batches = new ArrayList<>();
             LogRequest.Range range = writer.sendNextRange(batches);
             if (range != null) {
+                List<LogRequest.PartLink> links = linksParts ? List.of(writer.linkPart(0)) : List.of();
                 messages.add(() -> {
-                    boolean accepted = appendRange(range, batches);
+                    boolean accepted = appendRange(this, range, links, batches);
                     OutputPosition position = accepted ? range.end() : logPosition;
                     messages.add(() -> writer.handleAnswer(range, position, accepted));
                 });
                 if (random.nextInt(10) == 0) {
-                    messages.add(() -> appendRange(range, batches));
+                    messages.add(() -> appendRange(this, range, links, batches));
                 }
             }
         }
