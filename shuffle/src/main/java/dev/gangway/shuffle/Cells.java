@@ -146,6 +146,10 @@ public final class Cells {
         return (dividend + divisor - 1) / divisor;
     }
 
+    boolean isMesh() {
+        return cells.size() == cellsByMember.length;
+    }
+
     /** The members of the cell that contains {@code member}, in ascending order. */
     int[] listCellMembers(int member) {
         return cells.get(cellsByMember[member]).stream()

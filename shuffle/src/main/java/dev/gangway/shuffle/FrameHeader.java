@@ -37,6 +37,9 @@ final class FrameHeader {
     /** The frame is a duplicate that passes a third member. */
     static final int DETOUR_FLAG = 2;
 
+    /** The receiver must return the channel's credit, since its sender's window may be smaller than its own. Release 0.6.0 ignores it. */
+    static final int CREDIT_REQUEST_FLAG = 4;
+
     static final int TYPE_OFFSET = 1;
     static final int ATTEMPT_OFFSET = 2;
     static final int SENDER_OFFSET = 10;
@@ -68,6 +71,10 @@ final class FrameHeader {
 
     static boolean hasFlag(ByteBuf frame, int flag) {
         return (frame.getByte(FLAGS_OFFSET) & flag) != 0;
+    }
+
+    static ByteBuf addFlag(ByteBuf frame, int flag) {
+        return frame.setByte(FLAGS_OFFSET, frame.getByte(FLAGS_OFFSET) | flag);
     }
 
     static void requireBytes(ByteBuf frame, int byteCount) {

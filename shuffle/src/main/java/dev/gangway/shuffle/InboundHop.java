@@ -11,6 +11,7 @@ final class InboundHop {
     private final int hop;
     private final int[] senders;
     private final int[] consumedBytes;
+    private final boolean[] creditRequested;
     private final BarrierMerger barriers;
 
     InboundHop(ShuffleLinks links, int round, int hop, int[] senders, long baseWatermark) {
@@ -19,6 +20,7 @@ final class InboundHop {
         this.hop = hop;
         this.senders = senders;
         consumedBytes = new int[senders.length];
+        creditRequested = new boolean[senders.length];
         barriers = new BarrierMerger(senders, baseWatermark);
     }
 
@@ -38,14 +40,16 @@ final class InboundHop {
         return position;
     }
 
-    void countConsumedBytes(int senderPosition, int byteCount) {
+    void countConsumedBytes(int senderPosition, int byteCount, boolean requestsCredit) {
         consumedBytes[senderPosition] += byteCount;
+        creditRequested[senderPosition] |= requestsCredit;
     }
 
-    /** Returns credit in steps of half a window, so light traffic causes almost no credit messages. */
+    /** Returns credit in steps of half of the sender's window, or of this member's if that is less, so light traffic causes almost no credit messages. */
     void returnCredit(int senderPosition) {
         int byteCount = consumedBytes[senderPosition];
-        if (byteCount >= links.getCreditBytes() / 2) {
+        if (creditRequested[senderPosition] || byteCount >= links.getCreditBytes() / 2) {
+            creditRequested[senderPosition] = false;
             consumedBytes[senderPosition] = 0;
             ByteBuf frame = links.startFrame(FrameHeader.CREDIT, round, hop, FrameHeader.BODY_OFFSET + Integer.BYTES);
             links.sendFrame(senders[senderPosition], frame.writeInt(byteCount));

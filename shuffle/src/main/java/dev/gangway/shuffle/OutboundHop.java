@@ -95,7 +95,7 @@ final class OutboundHop {
 
     private Channel addChannel(int peer) {
         channels = Arrays.copyOf(channels, channels.length + 1);
-        channels[channels.length - 1] = new Channel(peer, links.getCreditBytes());
+        channels[channels.length - 1] = new Channel(peer, links.getWindowBytes());
         return channels[channels.length - 1];
     }
 
@@ -152,6 +152,11 @@ final class OutboundHop {
             ByteBuf frame = channel.queuedFrames.remove();
             channel.creditBytes -= frame.readableBytes();
             queuedBytes -= frame.readableBytes();
+            channel.unrequestedBytes += frame.readableBytes();
+            if (channel.unrequestedBytes >= links.getCreditBytes() / 2) {
+                channel.unrequestedBytes = 0;
+                FrameHeader.addFlag(frame, FrameHeader.CREDIT_REQUEST_FLAG);
+            }
             links.sendFrame(channel.peer, frame);
         }
     }
@@ -184,6 +189,9 @@ final class OutboundHop {
         final ArrayDeque<ByteBuf> queuedFrames = new ArrayDeque<>();
         long creditBytes;
         int bufferedBytes;
+
+        /** Sent since the last request for credit. */
+        int unrequestedBytes;
 
         Channel(int peer, int creditBytes) {
             this.peer = peer;

@@ -132,7 +132,7 @@ final class PeerLink {
     }
 
     private void requestAcknowledgement(ByteBuf frame, int sequence, long nowNs) {
-        frame.setByte(FrameHeader.FLAGS_OFFSET, FrameHeader.REQUEST_FLAG);
+        FrameHeader.addFlag(frame, FrameHeader.REQUEST_FLAG);
         requestPending = true;
         requestSequence = sequence;
         requestNs = nowNs;

@@ -124,7 +124,8 @@ final class ShuffleRound {
     void receiveData(int hop, int sender, ByteBuf frame) {
         FrameHeader.requireBytes(frame, FrameHeader.SECTIONS_OFFSET);
         int senderPosition = inbound[hop].findSenderPosition(sender);
-        inbound[hop].countConsumedBytes(senderPosition, frame.readableBytes());
+        inbound[hop].countConsumedBytes(
+                senderPosition, frame.readableBytes(), FrameHeader.hasFlag(frame, FrameHeader.CREDIT_REQUEST_FLAG));
         frame.readerIndex(FrameHeader.BODY_OFFSET);
         CanonicalPosition barrier = new CanonicalPosition(frame.readLong(), frame.readLong());
         reader.readFrame(frame);

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +26,7 @@ final class ShuffleTest {
 
     private final Simulator simulator = new Simulator(1);
     private final List<Member> members = new ArrayList<>();
+    private IntUnaryOperator memoryBytesByIndex = index -> MEMORY_BYTES;
 
     @ParameterizedTest
     @CsvSource({"1,1", "5,1", "5,5", "6,3", "7,3", "10,4", "23,5"})
@@ -51,6 +53,13 @@ final class ShuffleTest {
             assertThat(member.countsAtBarrier).containsExactly(expectedCounts[member.index]);
             assertThat(member.countsByEpoch).containsExactly(expectedCounts[member.index]);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2,1", "7,3"})
+    void membersMayHaveVeryDifferentMemoryLimits(int memberCount, int maxCellSize) {
+        memoryBytesByIndex = index -> index % 2 == 0 ? MEMORY_BYTES / 64 : MEMORY_BYTES * 64;
+        deliversEveryRecordOnceAndBeforeItsBarrier(memberCount, maxCellSize);
     }
 
     @Test
@@ -181,7 +190,13 @@ final class ShuffleTest {
             members.add(new Member(
                     transports.get(index),
                     new ShuffleConfig(
-                            1, index, addresses, Cells.divideIntoCells(addresses, maxCellSize), 1, 0, MEMORY_BYTES)));
+                            1,
+                            index,
+                            addresses,
+                            Cells.divideIntoCells(addresses, maxCellSize),
+                            1,
+                            0,
+                            memoryBytesByIndex.applyAsInt(index))));
         }
         simulator.runFor(Duration.ofMillis(50));
     }
