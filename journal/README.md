@@ -61,6 +61,7 @@ The [manual](../README.md) describes the present.
 - [slow-nodes](decisions/slow-nodes.md): The rules of release 0.2.0 for nodes that are slow but alive. **Superseded** by [fewer-heuristics](decisions/fewer-heuristics.md).
 - [fewer-heuristics](decisions/fewer-heuristics.md): Two detectors decide on exclusions: one from probes, one from the members' waits.
 - [broken-paths](decisions/broken-paths.md): Workers check both ends of a broken path against others, and the evidence outlives the restart.
+- [drain-rate](decisions/drain-rate.md): A backlog has few barriers, fetches in advance, and windows that cover a slow host.
 - [drains](decisions/drains.md): A backlog that shrinks fast enough defers exclusions for slowness and optional moves.
 - [saturation-and-failure](decisions/saturation-and-failure.md): Handshakes and throughput tell a failed node or path from a saturated one, where a delay cannot.
 - [restart-critical-path](decisions/restart-critical-path.md): A trace of each member in a restart, and the steps that left its path.
@@ -183,6 +184,7 @@ The [manual](../README.md) describes the present.
 - [release-0.2.0-one-host](measurements/release-0.2.0-one-host.md): Measurements up to release 0.2.0: one host and peers.
 - [release-0.2.0-operators](measurements/release-0.2.0-operators.md): Measurements up to release 0.2.0: the operators.
 - [weeks](measurements/weeks.md): Soak runs of release 0.6.0, and the counters that could overflow.
+- [drain](measurements/drain.md): Where the time goes in a drain on 150 workers.
 - [where-the-time-goes](measurements/where-the-time-goes.md): Each phase of a barrier on 150 hosts, beside its limit.
 - [full-size-0.7.0](measurements/full-size-0.7.0.md): Latency, drains and faults on 45 hosts, before and after the speed work.
 - [release-0.2.0-soak](measurements/release-0.2.0-soak.md): Measurements up to release 0.2.0: soak runs.

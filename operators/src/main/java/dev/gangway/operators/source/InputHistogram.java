@@ -28,7 +28,7 @@ public final class InputHistogram {
     private long nextSampleBytes;
 
     /** {@link #findLimit} divides a step of at least {@code maxStepBytes}. */
-    InputHistogram(long minSampleBytes, long maxStepBytes) {
+    public InputHistogram(long minSampleBytes, long maxStepBytes) {
         this.maxStepBytes = maxStepBytes;
         this.minSampleBytes = minSampleBytes;
         nextSampleBytes = minSampleBytes;
@@ -38,7 +38,7 @@ public final class InputHistogram {
         maxStepBytes = byteCount;
     }
 
-    void addRecord(long effectiveTime, long sequence, int byteCount) {
+    public void addRecord(long effectiveTime, long sequence, int byteCount) {
         unsampledBytes += byteCount;
         if (unsampledBytes >= nextSampleBytes) {
             addSample(effectiveTime, sequence);
@@ -99,8 +99,17 @@ public final class InputHistogram {
 
     /** The bytes before {@code position}, or {@code maxBytes} if there are more. */
     public long sumBytesBefore(CanonicalPosition position, long maxBytes) {
+        return sumBytes(bytesByPosition.headMap(position), maxBytes);
+    }
+
+    /** The bytes from {@code start} up to {@code end}, or {@code maxBytes} if there are more. */
+    public long sumBytesBetween(CanonicalPosition start, CanonicalPosition end, long maxBytes) {
+        return sumBytes(bytesByPosition.subMap(start, end), maxBytes);
+    }
+
+    private static long sumBytes(Map<CanonicalPosition, Long> entries, long maxBytes) {
         long byteCount = 0;
-        for (long entryBytes : bytesByPosition.headMap(position).values()) {
+        for (long entryBytes : entries.values()) {
             byteCount += entryBytes;
             if (byteCount >= maxBytes) {
                 return maxBytes;

@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
  * quickly, so that a hot partition can use what the others leave. See journal/decisions/backlog.md.
  */
 final class AppendWindow {
-    /** About 50 ms of a log node's throughput. */
-    private static final long SHARD_BYTES = 4 << 20;
+    /** About 100 ms of what a log node can replicate, which is the round trip of a member on a busy host. */
+    private static final long SHARD_BYTES = 8 << 20;
 
     private static final long MIN_GROUP_BYTES = 32 << 20;
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>The fetches of the next ticks are sent in advance, as a {@linkplain FetchStreams stream}. A read gets the first response
  *       that starts at or before its positions, which may be that of an earlier tick. Above the data loop's limit,
  *       responses that no read awaits are dropped.
+ *   <li>In a backlog, the next fetch of the stream leaves before a response is decoded.
  *   <li>An overdue read is sent again through a follower, which relays it to the leader. So are the next ones, until the direct
  *       connection answers.
  * </ul>
@@ -56,9 +57,11 @@ public final class FetchPipeline {
      *
      * @param fetch its request id and stream id are ignored
      * @param isSequential whether its positions continue the last sequential read, and the next read will probably continue them
+     * @param prefetches whether the next read will probably wait for the same time, and find more input. Requires {@code isSequential}
      * @param laterTicksMs the probable {@code minClockMs} of the next reads, ascending. A read without any is never overdue
      */
-    public record Read(FetchInput fetch, boolean isSequential, List<Long> laterTicksMs, Callback callback) {}
+    public record Read(
+            FetchInput fetch, boolean isSequential, boolean prefetches, List<Long> laterTicksMs, Callback callback) {}
 
     private record Answer(LogResponse.Input response, ByteBuf payload, long tickMs) {}
 
@@ -213,6 +216,12 @@ public final class FetchPipeline {
         finishRead();
         if (!read.isSequential) {
             restartStream();
+        } else if (read.prefetches
+                && response instanceof LogResponse.Input
+                && !directOverdue
+                && answers.isEmpty()
+                && sentTicksMs.isEmpty()) {
+            sendDirectFetch(read, read.fetch.minClockMs());
         }
         read.callback.onResponse(response, payload, tickMs);
     }

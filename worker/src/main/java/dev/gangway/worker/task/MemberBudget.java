@@ -11,6 +11,7 @@ record MemberBudget(long memoryLimitBytes, int memberCount, int sourceFactor) {
     static final int MIN_FETCH_BYTES = 16 << 10;
 
     private static final long MIB = 1 << 20;
+    private static final long MAX_EPOCH_BYTES = 4 * MIB;
 
     /** The budget for the input that a member holds beside those of other jobs. An outage makes all hold it at the same time. */
     MemberBudget divideAmongJobs(int jobCount) {
@@ -29,8 +30,21 @@ record MemberBudget(long memoryLimitBytes, int memberCount, int sourceFactor) {
         return computeShareBytes(sourceFactor);
     }
 
+    /** The input that this member's barriers may cover beyond the job's watermark. They cross a large group slowly, so it takes as much per member as a small one. */
+    long computeBarrierWindowBytes() {
+        return Math.max(MIN_FETCH_BYTES, sourceFactor * Math.min(memoryLimitBytes / 64, MAX_EPOCH_BYTES));
+    }
+
+    /** The input that the source requests from all shards at once. It holds that twice while it fetches in advance. */
+    long computeFetchBytes() {
+        return Math.min(
+                        computeBarrierWindowBytes(),
+                        Math.max(MIN_FETCH_BYTES, Math.min(memoryLimitBytes / 64, 15 * MIB)))
+                / 2;
+    }
+
     private long computeShareBytes(int shareCount) {
-        long groupBytes = Math.max(MIB, Math.min(4 * MIB, 128 * MIB / memberCount));
+        long groupBytes = Math.max(MIB, Math.min(MAX_EPOCH_BYTES, 128 * MIB / memberCount));
         return Math.max(MIN_FETCH_BYTES, Math.min(memoryLimitBytes / 64, shareCount * groupBytes));
     }
 

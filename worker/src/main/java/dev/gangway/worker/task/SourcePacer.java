@@ -16,40 +16,48 @@ import java.util.List;
 /**
  * Decides what one member reads next.
  *
- * <p>The member reads up to the <b>read-ahead limit</b>, the time that lies {@link #READ_AHEAD_EPOCHS} of input beyond
+ * <p>The member reads up to the <b>read-ahead limit</b>, the time that lies {@link #READ_AHEAD_WINDOWS} of input beyond
  * the job's watermark. It scans each partition whose watermark is below that limit, however many bytes that takes, and
  * reads the deferred records below it again.
  */
 final class SourcePacer {
-    private static final int READ_AHEAD_EPOCHS = 2;
+    private static final int READ_AHEAD_WINDOWS = 2;
+
+    /** A response and the next one fit into half of a read-ahead of this many fetches. */
+    private static final int MIN_PREFETCH_READ_AHEAD = 4;
 
     private final List<InputPartition> partitions;
     private final InputHistogram histogram;
     private long epochBytes;
+    private long windowBytes;
+    private long maxFetchBytes;
 
-    /** One request, with the cursor of each position. It {@code hasBacklog} if it is known to return records, and {@code scansAll} if it has exactly the scan of each partition. */
+    /** One request, with the cursor of each position. It {@code hasBacklog} if it is known to return records, and {@code scansAll} if it has exactly the scan of each partition. It {@code mayPrefetch} if the next request will probably be the same scans. */
     record FetchPlan(
             List<PartitionCursor> cursors,
             List<LogRequest.InputPosition> positions,
             boolean hasBacklog,
-            boolean scansAll) {}
+            boolean scansAll,
+            boolean mayPrefetch) {}
 
-    SourcePacer(List<InputPartition> partitions, InputHistogram histogram, long epochBytes) {
+    SourcePacer(List<InputPartition> partitions, InputHistogram histogram, MemberBudget budget) {
         this.partitions = partitions;
         this.histogram = histogram;
-        this.epochBytes = epochBytes;
+        setBudget(budget);
     }
 
-    void setEpochBytes(long byteCount) {
-        epochBytes = byteCount;
+    void setBudget(MemberBudget budget) {
+        epochBytes = budget.computeBarrierBytes();
+        windowBytes = budget.computeBarrierWindowBytes();
+        maxFetchBytes = budget.computeFetchBytes();
     }
 
     /** Plans a fetch among {@code candidates}. The sizes of scans follow lag, so a backlog drains in time order. */
     FetchPlan planFetch(Collection<InputPartition> candidates) {
         long readAheadBytes =
-                Math.min(READ_AHEAD_EPOCHS * epochBytes, BarrierPacer.computeStartWindowBytes(histogram, epochBytes));
+                Math.min(READ_AHEAD_WINDOWS * windowBytes, BarrierPacer.computeStartWindowBytes(histogram, epochBytes));
         CanonicalPosition readAheadLimit = histogram.findLimit(readAheadBytes);
-        long fetchBytes = Math.min(readAheadBytes, epochBytes / 2);
+        long fetchBytes = Math.min(readAheadBytes, maxFetchBytes);
         long scanWatermark = Watermarks.MAX;
         long unscannedCount = 0;
         for (InputPartition partition : partitions) {
@@ -80,11 +88,18 @@ final class SourcePacer {
             cursors.add(reader);
             positions.add(createPosition(reader, Math.min(maxBytes, reader.getRemainingBytes())));
         }
-        return new FetchPlan(
-                cursors,
-                positions,
-                hasBacklog || !rangeReaders.isEmpty(),
-                rangeReaders.isEmpty() && cursors.size() == candidates.size());
+        boolean scansAll = rangeReaders.isEmpty() && cursors.size() == candidates.size();
+        boolean mayPrefetch = scansAll
+                && hasBacklog
+                && readAheadBytes >= MIN_PREFETCH_READ_AHEAD * fetchBytes
+                && (long) partitions.size() * MIN_FETCH_BYTES <= fetchBytes
+                && areScansBefore(candidates, histogram.findLimit(readAheadBytes / 2));
+        return new FetchPlan(cursors, positions, hasBacklog || !rangeReaders.isEmpty(), scansAll, mayPrefetch);
+    }
+
+    private static boolean areScansBefore(Collection<InputPartition> candidates, CanonicalPosition limit) {
+        return candidates.stream()
+                .allMatch(partition -> limit.isAfter(partition.getReader().getScanWatermark(), 0));
     }
 
     private static LogRequest.InputPosition createPosition(PartitionCursor cursor, long maxBytes) {

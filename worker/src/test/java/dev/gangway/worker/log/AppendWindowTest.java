@@ -20,13 +20,13 @@ class AppendWindowTest {
         for (int partition : new int[] {0, 1, 2, 3, 0}) {
             window.addPartition(TOPIC, partition);
         }
-        long shareBytes = (4 << 20) / 8;
+        long shareBytes = (8 << 20) / 8;
         assertThat(window.getSizeBytes()).isEqualTo(shareBytes);
 
-        exchangeRequests(500, 10);
+        exchangeRequests(1_000, 10);
         assertThat(window.getSizeBytes()).isGreaterThan(4 * shareBytes);
 
-        exchangeRequests(500, 200);
+        exchangeRequests(1_000, 200);
         assertThat(window.getSizeBytes()).isEqualTo(shareBytes);
     }
 

@@ -45,6 +45,8 @@ class FetchPipelineTest {
     private boolean hasLostInput;
     private int payloadBytes;
     private boolean continuesReading = true;
+    private boolean hasBacklog;
+    private long decodingMs;
 
     private final class FakeLeader implements Connection.Listener {
         final Connection connection;
@@ -99,7 +101,7 @@ class FetchPipelineTest {
     }
 
     private void submitRead() {
-        long readMs = (offset / STEP_MS + 1) * STEP_MS;
+        long readMs = hasBacklog ? 0 : (offset / STEP_MS + 1) * STEP_MS;
         var fetch = new FetchInput(
                 0,
                 1,
@@ -110,23 +112,26 @@ class FetchPipelineTest {
                 FetchStreams.NO_STREAM,
                 false,
                 List.of(new InputPosition(0, offset, offset, 1)));
-        List<Long> laterTicksMs = LongStream.rangeClosed(1, 5)
+        List<Long> laterTicksMs = LongStream.rangeClosed(1, hasBacklog ? 0 : 5)
                 .map(index -> readMs + index * STEP_MS)
                 .boxed()
                 .toList();
-        pipeline.submitRead(new FetchPipeline.Read(fetch, true, laterTicksMs, (response, payload, tickMs) -> {
-            if (response instanceof LogResponse.Input input) {
-                assertThat(input.starts().get(0).offset()).isLessThanOrEqualTo(offset);
-                repeatedCount += offset - input.starts().get(0).offset();
-                offset = Math.max(offset, input.partitions().get(0).endOffset());
-                delaysMs.add(simulator.getCurrentTimeMs() - tickMs);
-                if (continuesReading) {
-                    submitRead();
-                }
-            } else {
-                failures.add(response);
-            }
-        }));
+        pipeline.submitRead(new FetchPipeline.Read(
+                fetch, true, hasBacklog, laterTicksMs, (response, payload, tickMs) -> {
+                    if (response instanceof LogResponse.Input input) {
+                        assertThat(input.starts().get(0).offset()).isLessThanOrEqualTo(offset);
+                        repeatedCount += offset - input.starts().get(0).offset();
+                        offset = Math.max(offset, input.partitions().get(0).endOffset());
+                        delaysMs.add(simulator.getCurrentTimeMs() - tickMs);
+                        if (decodingMs > 0) {
+                            worker.loop().scheduleTask(decodingMs * 1_000_000, this::submitRead);
+                        } else if (continuesReading) {
+                            submitRead();
+                        }
+                    } else {
+                        failures.add(response);
+                    }
+                }));
     }
 
     private void assertEachStepArrivesOnceAndPromptly() {
@@ -141,6 +146,19 @@ class FetchPipelineTest {
     @Test
     void readWaitsForNoRoundTrip() {
         assertEachStepArrivesOnceAndPromptly();
+    }
+
+    @Test
+    void fetchOfABacklogOverlapsTheDecodingOfThePreviousOne() {
+        hasBacklog = true;
+        decodingMs = 50;
+        simulator.runFor(Duration.ofSeconds(1));
+        delaysMs.clear();
+        repeatedCount = 0;
+        simulator.runFor(Duration.ofSeconds(1));
+
+        assertThat(delaysMs).as("one response for each decoding").hasSizeBetween(19, 21);
+        assertThat(repeatedCount).isZero();
     }
 
     @Test

@@ -43,7 +43,7 @@ final class SaturatedMemberTest {
     }
 
     @Test
-    void rowsOfABacklogLeaveBeforeTheRestOfTheirResponseIsDecoded() {
+    void firstRowsOfABacklogLeaveBeforeTheRestOfTheirResponseIsDecoded() {
         List<Long> rowLagsMs = new ArrayList<>();
         Set<Long> fetchedOffsets = new HashSet<>();
         fixture.startLog((request, connection) -> {
@@ -59,7 +59,7 @@ final class SaturatedMemberTest {
         member.prepareEpoch(new CoordinatorMessage.PrepareEpoch(1, 2, watermark, 1, watermark, false));
         fixture.simulator.runFor(Duration.ofMillis(500));
 
-        assertThat(rowLagsMs.subList(3, 8))
+        assertThat(rowLagsMs.subList(3, 6))
                 .as("at the end of a response, which has 200 ms")
                 .allSatisfy(lagMs -> assertThat(lagMs).isLessThan(200));
     }
