@@ -65,6 +65,18 @@ such a response made the existing topics known, and a probe no longer did. `chec
 The second client's deletion of the topic that the first had recreated failed with `NOT_CONTROLLER`, which librdkafka does not retry. It sends no Metadata request before a deletion, so the log cannot tell
 it from an abandoned one. Two further runs failed one step earlier, on a topic that was new and not recreated; the idea would spare that step, but not the next. So F1 stays, and the prototype was discarded.
 
+## What remains of F1
+
+After the probe, only a connection's first commit was a conflict, so an abandoned group deletion of the Java client could still delete later commits. That client retries a deletion, so every commit now refuses it.
+It fails only while another client commits between each of its handshakes and its request, and such a group exists again at once.
+
+The other cases have no fix. Each has two runs in which the log receives the same packets, since the proxy acknowledges for its client. The request must fail in the run in which the client has left, and succeed in the one in which it waits.
+
+| request | why a refusal breaks the second run |
+|---|---|
+| any of librdkafka, aiokafka, kafka-python or kafkajs | their admin clients retry nothing |
+| the Java client's commit without a membership, after a further commit of an older connection | an offset reset is the same request as the automatic commit of a consumer that assigns its own partitions, which is not retried. One of two such consumers would fail at every interval |
+
 ## Admin responses
 
 `KafkaComparisonTest` sends about 60 requests to Apache Kafka 4.2.1 and to Gangway. It found wrong codes for invalid names, duplicate names, unknown topics in CreatePartitions and unknown endpoint types;

@@ -28,6 +28,13 @@ synced entries may lose it too. The election knows the position only if its lead
 lose the entry and whatever was written after it. In the second, they end just before the entry arrives. Every surviving disk and node is the same in both. The second is an ordinary power loss, after which the shard must continue.
 So it continues in the first. Only the client knows the difference, and the Kafka protocol gives it no way to say so that a client cannot also send by mistake: a committed consumer offset may be any number.
 
+A client that survives does not change that. Its two possible signs also occur in the second run, so a shard that waited for them could be stopped by any client:
+
+| sign | without a loss |
+|---|---|
+| an idempotent producer's next batch leaves a gap in its sequence | the producer has given up a batch during the outage |
+| a consumer fetches beyond the end | it has sought or committed that offset, or read a deleted topic of the same name |
+
 Recording each position at the coordinators before the acknowledgement would only add their disks to the set that must fail together. It would also stop all input while the coordinators are down, which
 the manual promises not to do.
 

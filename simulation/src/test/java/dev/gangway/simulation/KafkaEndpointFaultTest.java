@@ -440,7 +440,7 @@ class KafkaEndpointFaultTest {
         assertThat(deleteTopic(client)).isEqualTo(Errors.NONE);
     }
 
-    /** Only a connection's first commit refuses a client that has acknowledged the probe. */
+    /** Only a connection's first commit refuses the commit of a client that has acknowledged the probe. */
     @ParameterizedTest(name = "deletesGroup={0}")
     @ValueSource(booleans = {true, false})
     void groupChangeWhoseCloseAProxyHoldsKeepsALaterCommitOfAnOlderConnection(boolean deletesGroup) throws Exception {
@@ -452,8 +452,27 @@ class KafkaEndpointFaultTest {
 
         delayed.abandonRequest(createGroupChange(deletesGroup), 20_000);
 
-        KnownIssue.expectFailure(
-                "F1", "300", () -> assertThat(fetchOffsets(older)).contains(300L));
+        KnownIssue.expectFailureIf(
+                !deletesGroup,
+                "F1",
+                "300",
+                () -> assertThat(fetchOffsets(older)).contains(300L));
+    }
+
+    @Test
+    void javaClientsGroupDeletionSucceedsOnItsNextConnection() {
+        int nodeIndex = findGroupNode(0);
+        Client older = new Client(nodeIndex, ClientKind.JAVA);
+        commitOffset(older, 100);
+        Client refused = new Client(nodeIndex, ClientKind.JAVA);
+        commitOffset(older, 300);
+
+        refused.sendRequest(createGroupChange(true));
+        fixture.runForSeconds(2);
+        assertThat(refused.closed).isTrue();
+        new Client(nodeIndex, ClientKind.JAVA).callNode(createGroupChange(true), DeleteGroupsResponseData.class);
+
+        assertThat(fetchOffsets(older)).isEmpty();
     }
 
     @Test

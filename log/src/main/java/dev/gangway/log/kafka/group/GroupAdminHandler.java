@@ -157,6 +157,7 @@ public final class GroupAdminHandler {
     }
 
     public void handleDeleteGroups(KafkaRequest<DeleteGroupsRequestData> request) {
+        request.getChangeSender().recordGroupDeletion();
         DeleteGroupsResponseData response = new DeleteGroupsResponseData();
         Countdown countdown = new Countdown(() -> request.sendResponse(response));
         for (String groupId :

@@ -44,6 +44,7 @@ public final class ChangeSender {
     private boolean hasHandshake;
     private boolean clientRetries;
     private boolean probed;
+    private boolean isDeletingGroups;
     private boolean refused;
     private boolean closed;
     private long lastRequestId;
@@ -59,6 +60,7 @@ public final class ChangeSender {
 
     void recordResponse(ApiMessage requestBody, boolean hasPendingRequests) {
         probed = false;
+        isDeletingGroups = false;
         if (requestBody instanceof ApiVersionsRequestData handshake && !hasHandshake && !hasPendingRequests) {
             hasHandshake = true;
             clientRetries = handshake.clientSoftwareName().equals("apache-kafka-java");
@@ -70,6 +72,11 @@ public final class ChangeSender {
     /** Every consumer retries a refused commit, but only a handshake gives its next connection a reference time. */
     public void recordMemberCommit() {
         clientRetries = hasHandshake;
+    }
+
+    /** For a client that retries, every later commit then remains a conflict after the probe, also one of an older connection. */
+    public void recordGroupDeletion() {
+        isDeletingGroups = true;
     }
 
     void recordClose() {
@@ -103,7 +110,8 @@ public final class ChangeSender {
             callback.accept(new Reply(0, Reply.Status.SUPERSEDED, "", List.of()));
             return;
         }
-        Origin origin = new Origin(connectionId, version, probed);
+        boolean wasProbed = probed;
+        Origin origin = new Origin(connectionId, version, probed && !(isDeletingGroups && clientRetries));
         long sentNs = loop.getNanoTime();
         lastRequestId = service.requestCoordinator(requestId -> messageFactory.apply(requestId, origin), reply -> {
             if (reply.status() != Reply.Status.SUPERSEDED || closed) {
@@ -111,7 +119,7 @@ public final class ChangeSender {
             } else if (reply.ageNs() > loop.getNanoTime() - referenceNs) {
                 version = reply.version();
                 retry.run();
-            } else if (origin.probed() && loop.getNanoTime() - sentNs < CLOSE_TIMEOUT_NS) {
+            } else if (wasProbed && loop.getNanoTime() - sentNs < CLOSE_TIMEOUT_NS) {
                 // A slower reply is requested again, since its delay makes a change before the probe seem newer.
                 refused = true;
                 callback.accept(reply);
