@@ -38,14 +38,22 @@ final class RangeModel {
 
     private final String topic;
     private final long sizeMs;
+    private final long slideMs;
+    private final JobSpec.Emit emit;
     private final String countField;
     private final List<SentEvent> events;
     private final List<Definition> definitions =
             new ArrayList<>(List.of(new Definition(0, 1, Long.MIN_VALUE, Long.MIN_VALUE)));
 
     RangeModel(String topic, long sizeMs, List<SentEvent> events) {
+        this(topic, sizeMs, SLIDE_MS, JobSpec.Emit.ON_EVENT, events);
+    }
+
+    RangeModel(String topic, long sizeMs, long slideMs, JobSpec.Emit emit, List<SentEvent> events) {
         this.topic = topic;
         this.sizeMs = sizeMs;
+        this.slideMs = slideMs;
+        this.emit = emit;
         countField = "count_" + sizeMs / 1_000 + "s";
         this.events = events;
     }
@@ -81,8 +89,8 @@ final class RangeModel {
                 "card",
                 List.of(sizeMs),
                 List.of(countField),
-                SLIDE_MS,
-                JobSpec.Emit.ON_EVENT,
+                slideMs,
+                emit,
                 topic,
                 new WindowRules(
                         List.of(),
@@ -95,7 +103,7 @@ final class RangeModel {
     /** Changes {@code where}, or else {@code having}. */
     void addDefinition(boolean changesWhere, long minSwitchMs, long maxSwitchMs) {
         Definition last = getLastDefinition();
-        int typicalCount = (int) (2 * sizeMs / SLIDE_MS);
+        int typicalCount = (int) (2 * sizeMs / slideMs);
         definitions.add(new Definition(
                 changesWhere ? 1 - last.minMerchant() : last.minMerchant(),
                 changesWhere ? last.minCount() : last.minCount() == 1 ? typicalCount : 1,
@@ -124,6 +132,11 @@ final class RangeModel {
                         old.minMerchant(), old.minCount(), Math.min(old.minSwitchMs(), startMs), old.maxSwitchMs()));
     }
 
+    /** Whether {@code correction} names this topic or one of its successors. */
+    boolean isOwnCorrection(LogRecord correction) {
+        return parseJson(correction.value()).required("topic").asText().split("\\.", -1)[0].equals(topic);
+    }
+
     /** The rows plus corrections after {@code afterMs} must equal the recount. No correction may lower any row. */
     void assertRows(List<LogRecord> rows, List<LogRecord> corrections, long afterMs, long throughMs) {
         Map<Long, Map<Integer, Integer>> countsByWindowEnd = new HashMap<>();
@@ -134,10 +147,10 @@ final class RangeModel {
                     .isNull();
         }
         for (LogRecord record : corrections) {
-            JsonNode row = parseJson(record.value());
-            if (!row.required("topic").asText().startsWith(topic)) {
+            if (!isOwnCorrection(record)) {
                 continue;
             }
+            JsonNode row = parseJson(record.value());
             Map<Integer, Integer> counts = findCounts(countsByWindowEnd, row);
             if (row.required("deleted").asBoolean()) {
                 counts.remove(readCard(row));
@@ -149,7 +162,7 @@ final class RangeModel {
             }
         }
         int index = 0;
-        for (long endMs = (afterMs / SLIDE_MS + 1) * SLIDE_MS; endMs <= throughMs; endMs += SLIDE_MS) {
+        for (long endMs = (afterMs / slideMs + 1) * slideMs; endMs <= throughMs; endMs += slideMs) {
             Map<Integer, Integer> counts = countsByWindowEnd.getOrDefault(endMs, Map.of());
             List<Map<Integer, Integer>> candidates = new ArrayList<>();
             for (; index < definitions.size(); index++) {
@@ -193,7 +206,7 @@ final class RangeModel {
         for (int card = 0; card < CARD_COUNT; card++) {
             int count = countEvents(definition, card, endMs, sizeMs, sent -> !sent.isLost());
             if (count >= definition.minCount()
-                    && countEvents(definition, card, endMs, SLIDE_MS, sent -> !sent.isLost()) > 0) {
+                    && (emit == JobSpec.Emit.EVERY_WINDOW || countEvents(definition, card, endMs, slideMs, sent -> !sent.isLost()) > 0)) {
                 countsByCard.put(card, count);
             }
         }
