@@ -52,6 +52,4 @@ existing certificates working. Truncating a name of 249 characters would have ha
 
 ## Open
 
-- A worker that is cut off from the coordinators can write rows of the old job until the output shard's leader has the fence. If that leader is cut off too, the old topic may get rows after `overlap_until_ms`.
-  The splice uses only `overlap_from_ms`, before which the old rows were complete at the consent, so it stays right. The manual and the printed report no longer present the other time as a bound. See [late-successor-rows](../bugs/data-loss/bug-late-successor-rows.md).
 - Leader epochs (KIP-320) could let running consumers detect F11. That was not tried.

@@ -1,11 +1,16 @@
-# late-successor-rows: the old topics get rows after `overlap_until_ms` (open)
+# late-successor-rows: the old topics got rows after `overlap_until_ms`
 
-**Found by** a model, while it designed [successors](../../decisions/successors.md#open).
+**Found by** a model, while it designed [successors](../../decisions/successors.md).
 
-**How it shows.** The workers and the log nodes are cut off from the coordinators when a loss is accepted. The old job continues to write rows. The documented splice stays right, since it uses only `overlap_from_ms`.
+**How it showed.** The workers and the log nodes are cut off from the coordinators when a loss is accepted. The old job continues to write rows. The documented splice stayed right, since it uses only `overlap_from_ms`.
 
-**Cause.** `overlap_until_ms` is the time of the approval, but the old job ends only when the leaders of its output shards have the fence.
+**Cause.** `overlap_until_ms` was the time of the approval, but the old job ends only when the leaders of its output shards have the fence.
 
-**Test.** An expected failure in `SuccessorTest.oldTopicHasNoRowAfterTheOverlap`. Without the partition it passes.
+**Fix.** The status takes the end from that fence (`Overlaps`), and reports 2^61 until every shard has confirmed it. So does the command's own answer, as a rule.
+The rows cannot be prevented: jobs run without the coordinators by design, and a lease would stop every job during an election.
 
-**A lead.** In that test the damaged output shard still waited for its lost segment 30 s after the partition had healed, although that loss had been accepted. Its leader had changed meanwhile. The cause was not traced.
+**The same test showed a second bug.** The damaged shard asked for its approval again. A leader dropped lost segments only in the leader epoch of the approval, and the partition had ended that epoch before
+the leader heard of it. An approval now also holds in later epochs for a replica that has lacked the segment ever since it received the approval.
+Without that condition, an approval whose segment had come back would cover a second loss of it, months later. So a log node that restarts before the trim, and in a later epoch, still asks again.
+
+**Test.** `SuccessorTest.oldTopicHasNoRowAfterTheOverlap`.

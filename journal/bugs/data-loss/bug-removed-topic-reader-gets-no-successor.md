@@ -4,5 +4,5 @@
 - **Cause:** `Successors.listReaders` omitted every reader of a removed topic.
 - **Fix:** such a reader is replaced if the writer's successor computes that topic again from the first row that the loss affects. The reader's successor starts after that bootstrap (`JobView.awaitsWriter`), whose rows are below the writer's watermark.
 - **What failed:** only selecting the reader. A submission is refused during its input's bootstrap, so the command could not accept the loss.
-- **Limit:** a removed topic that cannot be computed again has no successor, nor have its readers. The `Coverage` line about it is in the status of the writer's successor only.
+- **Same kind:** [removed-topic-reader](bug-removed-topic-reader.md).
 - **Test:** `DiscardedStateTest.readerOfARemovedTopicFollowsThatTopicsSuccessor`.

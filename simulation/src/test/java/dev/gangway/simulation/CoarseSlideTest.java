@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.Timeliness;
@@ -13,12 +14,15 @@ import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.ExpressionParser;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.WindowRules;
+import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -39,6 +43,17 @@ class CoarseSlideTest {
         REBUILD,
         REBUILD_AFTER_REPLACEMENT,
         SUCCESSOR
+    }
+
+    /** What the job does when it is canceled. */
+    enum CanceledPhase {
+        RUNNING,
+        SUSPENDING,
+        SUSPENDED,
+        SUSPENDED_WITH_UPDATE,
+        SUSPENDED_WITHOUT_STATE,
+        UPDATING,
+        AWAITING_LOG
     }
 
     private CountingFixture fixture = new CountingFixture(new RecoveryFixture(1, 1, 16));
@@ -237,7 +252,11 @@ class CoarseSlideTest {
     /** Returns the last window end. Its row lacks two events, and their round is open. */
     private long sendLateEvents() {
         fixture.submitJob(createJob(EARLIEST, 0));
-        long windowEnd = sendUntilWindowEnd(2);
+        return sendLateEventsAfterWindowEnd(2);
+    }
+
+    private long sendLateEventsAfterWindowEnd(int slideCount) {
+        long windowEnd = sendUntilWindowEnd(slideCount);
         events.add(fixture.sendEvent(1, windowEnd - 10));
         fixture.sendEvent(2, windowEnd - 10);
         base.runForSeconds(5);
@@ -250,11 +269,56 @@ class CoarseSlideTest {
         return base.getJob("job");
     }
 
-    @Test
-    void cancellationWritesTheCorrectionsOfTheOpenRound() {
-        long windowEnd = sendLateEvents();
+    private void pauseHost(SimulatedHost host, long durationMs) {
+        host.pauseProcess();
+        base.simulator.scheduleAction(Duration.ofMillis(durationMs), host::resumeProcess);
+    }
+
+    private void suspendJob() {
+        base.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, "job")));
+    }
+
+    /** Returns when the coordinator has taken the command, which has not taken effect yet. */
+    private void startCommand(Consumer<AdminService> command) {
+        var endpoint = base.cluster.chooseAdminEndpoint();
+        endpoint.loop().executeTask(() -> command.accept(endpoint.service()));
+        base.simulator.runFor(Duration.ofMillis(1));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void cancellationWritesTheCorrectionsOfTheOpenRound(CanceledPhase phase) {
+        fixture.submitJob(createJob(EARLIEST, 0));
+        long windowEnd = sendLateEventsAfterWindowEnd(phase == CanceledPhase.RUNNING ? 2 : 1);
+        switch (phase) {
+            case RUNNING -> {}
+            case SUSPENDED -> suspendJob();
+            case SUSPENDING -> {
+                pauseHost(base.cluster.getWorkers().get(1), 400);
+                startCommand(service -> service.suspendJob(new AdminRequest.ChangeJob("suspend", "job")));
+                base.simulator.runFor(Duration.ofMillis(300));
+            }
+            case SUSPENDED_WITH_UPDATE -> {
+                suspendJob();
+                fixture.updateJob(createJob(EARLIEST, 1));
+            }
+            case SUSPENDED_WITHOUT_STATE -> {
+                suspendJob();
+                fixture.loseChangelogs(TOPIC);
+            }
+            case UPDATING -> {
+                fixture.requestLookup();
+                startCommand(
+                        service -> service.updateJob(new AdminRequest.UpdateJob("update", createJob(EARLIEST, -1))));
+            }
+            case AWAITING_LOG -> pauseHost(base.getLogNode(0), 6_000);
+        }
 
         assertThat(cancelJob().reason()).isEqualTo("canceled by the operator");
+        assertCorrections(windowEnd);
+    }
+
+    private void assertCorrections(long windowEnd) {
         String format = "{\"topic\":\"cards\",\"deleted\":false,\"card\":%d,\"window_end\":%d,\"count_3m\":%d}";
         assertThat(fixture.readRows("job-corrections"))
                 .filteredOn(row -> row.contains(TOPIC))
@@ -271,12 +335,33 @@ class CoarseSlideTest {
         expectMissingCorrections("unfinalized-recovery");
     }
 
-    /** The job has no tasks that could write them. */
+    /** The stage is added again after its removal, so its bootstrap writes the row and has the late events. */
     @Test
-    void cancellationOfASuspendedJobNamesTheOpenRound() throws Exception {
+    void cancellationWritesTheCorrectionsOfABootstrap() {
+        fixture.submitJob(createJob(EARLIEST, 0));
+        sendUntilWindowEnd(1);
+        fixture.updateJob(createJob(EARLIEST, -1));
+        long windowEnd = sendLateEventsAfterWindowEnd(1);
+        startCommand(service -> service.updateJob(new AdminRequest.UpdateJob("update", createJob(EARLIEST, 0))));
+        base.simulator.runUntil(() -> countRecords(TOPIC) == 2, Duration.ofSeconds(30));
+
+        assertThat(cancelJob().reason()).isEqualTo("canceled by the operator");
+        assertCorrections(windowEnd);
+    }
+
+    private long countRecords(String topic) {
+        return IntStream.range(0, 4)
+                .mapToLong(partition -> base.findEndOffset(topic, partition))
+                .sum();
+    }
+
+    /** The job gets no tasks that could write them. */
+    @Test
+    void cancellationWithoutFreeSlotsNamesTheOpenRound() throws Exception {
         long windowEnd = sendLateEvents();
-        base.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, "job")));
-        fixture.waitForJob("job", status -> status.state() == JobState.SUSPENDED);
+        suspendJob();
+        base.cluster.getWorkers().forEach(SimulatedHost::killProcess);
+        base.runForSeconds(2);
 
         assertThat(cancelJob().reason()).contains(Instant.ofEpochMilli(windowEnd) + " on may not be corrected");
         expectMissingCorrections("stopped-cancel");

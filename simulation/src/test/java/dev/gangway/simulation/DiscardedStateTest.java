@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.Succession;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,8 +163,10 @@ class DiscardedStateTest {
                 .isEqualTo(oldSeconds == 0 ? List.of() : List.of(firstRowMs - 1));
     }
 
-    @Test
-    void readerOfARemovedTopicFollowsThatTopicsSuccessor() {
+    /** A later loss that is accepted first gives the writer a successor which starts after the removal. */
+    @ParameterizedTest(name = "hasLaterLoss={0}")
+    @ValueSource(booleans = {false, true})
+    void readerOfARemovedTopicFollowsThatTopicsSuccessor(boolean hasLaterLoss) {
         fixture.submitJob(createJob(4));
         sendEvents(5);
         base.runForSeconds(2);
@@ -171,17 +176,74 @@ class DiscardedStateTest {
         fixture.submitJob(ChainedJobsTest.createReader("cards", "window_end", "card"));
         base.runForSeconds(3);
         int oldRowCount = fixture.readRows("chained").size();
+        if (hasLaterLoss) {
+            sendEvents(8);
+            Runnable restoreLater = base.saveDirectories(base.listShardDirectories(TopicKind.INPUT));
+            sendEvents(2);
+            restoreLater.run();
+            base.runForSeconds(5);
+            assertThat(base.acceptDataLoss().successions()).hasSize(1);
+            base.runForSeconds(3);
+        }
+        restore.run();
+        base.runForSeconds(5);
+
+        assertThat(base.acceptDataLoss().successions())
+                .extracting(Succession::predecessor)
+                .containsExactlyInAnyOrder(hasLaterLoss ? "job.successor-1" : "job", "reader");
+        base.runForSeconds(15);
+        assertThat(fixture.readRows("chained.successor-1"))
+                .isNotEmpty()
+                .hasSizeLessThan(oldRowCount)
+                .hasSameSizeAs(fixture.readRows(hasLaterLoss ? "cards.successor-2" : "cards.successor-1"));
+    }
+
+    /** The lost events are the oldest, so the removed topic has counted them. */
+    @Test
+    void readerOfABackfillsRemovedTopicFollowsThatTopicsSuccessor() {
+        long firstMs = fixture.getTimeMs() - 1_000_000;
+        IntStream.range(10, 3_000).forEach(index -> sendOldEvent(firstMs, index));
+        base.runForSeconds(2);
+        Runnable restore = base.saveDirectories(base.listShardDirectories(TopicKind.INPUT));
+        List<String> survivingRows = fixture.recountRows("card", EARLIEST);
+        IntStream.range(0, 10).forEach(index -> sendOldEvent(firstMs, index));
+        base.runForSeconds(1);
+        fixture.submitJob(createBackfill(4));
+        base.simulator.runUntil(
+                () -> base.findEndOffset("cards", 0) + base.findEndOffset("cards", 1) > 0, Duration.ofSeconds(30));
+        base.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, "job")));
+        fixture.updateJobDiscardingState(createBackfill(0));
+        fixture.submitJob(ChainedJobsTest.createReader("cards", "window_end", "card"));
+        base.runForSeconds(2);
+        assertThat(fixture.readRows("chained")).isNotEmpty();
         restore.run();
         base.runForSeconds(5);
 
         assertThat(base.acceptDataLoss().successions())
                 .extracting(Succession::predecessor)
                 .containsExactly("job", "reader");
-        base.runForSeconds(15);
-        assertThat(fixture.readRows("chained.successor-1"))
+        base.callAdmin((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, "job.successor-1")));
+        fixture.waitForJob("reader", status -> status.state() == JobState.FINISHED);
+        long endMs = base.getJob("job").history().formerWindows().get(0).throughMs();
+        List<String> rows = fixture.readRows("cards.successor-1");
+        assertThat(rows)
                 .isNotEmpty()
-                .hasSizeLessThan(oldRowCount)
-                .hasSameSizeAs(fixture.readRows("cards.successor-1"));
+                .isEqualTo(survivingRows.stream()
+                        .filter(row -> CountingFixture.findFirstRowTime(List.of(row)) < endMs)
+                        .toList());
+        assertThat(fixture.readRows("chained.successor-1")).hasSameSizeAs(rows);
+        assertThat(fixture.readRows("merchants.successor-1")).hasSameSizeAs(survivingRows);
+    }
+
+    private void sendOldEvent(long firstMs, int index) {
+        fixture.sendEvent(index % 3, firstMs + 200L * index);
+        base.simulator.runFor(Duration.ofMillis(1));
+    }
+
+    private static JobSpec createBackfill(long sizeSeconds) {
+        JobSpec live = createJob(sizeSeconds);
+        return live.replaceSource(
+                new SourceBuilder(live.source()).setMode(JobSpec.Mode.BACKFILL).buildSource());
     }
 
     @Test

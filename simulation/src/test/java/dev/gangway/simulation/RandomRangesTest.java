@@ -1,8 +1,5 @@
 package dev.gangway.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.function.Consumer;
-import java.util.Objects;
 import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,8 +25,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -39,6 +38,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A writer and the reader of its unique rows get random updates, suspensions and accepted losses. The input's retention is ample, or
@@ -49,12 +49,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomRangesTest {
     /**
      * Seed 1010 rebuilds an incomplete writer before version 8. Seed 1184 replaces a reader at its continuation. Seed 9 starts a
-     * successor before the removal of a stage. Seed 7 continues the writer.
+     * successor before the removal of a stage. Seed 7 continues the writer. Seed 200001 starts a successor before a change of
+     * {@code where} that a change of {@code having} has followed.
      */
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("gangway.rangeFirstSeed", 1);
         return LongStream.concat(
-                LongStream.of(1010, 1184, 9, 7),
+                LongStream.of(1010, 1184, 9, 7, 200_001),
                 LongStream.range(firstSeed, firstSeed + Long.getLong("gangway.rangeSeedCount", 5)));
     }
 
@@ -218,7 +219,9 @@ class RandomRangesTest {
 
         private List<RangeModel> listModels(String job) {
             return job.equals(WRITER)
-                    ? Stream.of(getModel(job), extraModel, coarseModel).filter(Objects::nonNull).toList()
+                    ? Stream.of(getModel(job), extraModel, coarseModel)
+                            .filter(Objects::nonNull)
+                            .toList()
                     : List.of(getModel(job));
         }
 
@@ -497,7 +500,8 @@ class RandomRangesTest {
                 List<LogRecord> corrections = history.listRecords(job + "-corrections");
                 assertThat(corrections)
                         .as("corrections of job=%s for a topic that it does not write", job)
-                        .allMatch(correction -> listModels(job).stream().anyMatch(other -> other.isOwnCorrection(correction)));
+                        .allMatch(correction ->
+                                listModels(job).stream().anyMatch(other -> other.isOwnCorrection(correction)));
                 for (RangeModel stageModel : listModels(job)) {
                     stageModel.assertRows(
                             history.listRecords(stageModel.getTopic()),

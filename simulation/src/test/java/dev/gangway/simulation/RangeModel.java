@@ -134,7 +134,11 @@ final class RangeModel {
 
     /** Whether {@code correction} names this topic or one of its successors. */
     boolean isOwnCorrection(LogRecord correction) {
-        return parseJson(correction.value()).required("topic").asText().split("\\.", -1)[0].equals(topic);
+        return parseJson(correction.value())
+                .required("topic")
+                .asText()
+                .split("\\.", -1)[0]
+                .equals(topic);
     }
 
     /** The rows plus corrections after {@code afterMs} must equal the recount. No correction may lower any row. */
@@ -206,7 +210,8 @@ final class RangeModel {
         for (int card = 0; card < CARD_COUNT; card++) {
             int count = countEvents(definition, card, endMs, sizeMs, sent -> !sent.isLost());
             if (count >= definition.minCount()
-                    && (emit == JobSpec.Emit.EVERY_WINDOW || countEvents(definition, card, endMs, slideMs, sent -> !sent.isLost()) > 0)) {
+                    && (emit == JobSpec.Emit.EVERY_WINDOW
+                            || countEvents(definition, card, endMs, slideMs, sent -> !sent.isLost()) > 0)) {
                 countsByCard.put(card, count);
             }
         }

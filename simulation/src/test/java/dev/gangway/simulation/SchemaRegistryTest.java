@@ -8,9 +8,11 @@ import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.operators.format.bytes.ByteReader;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.TopicSchema;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
@@ -655,6 +657,39 @@ class SchemaRegistryTest {
         assertThat(readField("cards", "window_end"))
                 .allMatch(endMs -> endMs
                         <= base.getJob("job").history().formerWindows().get(0).throughMs());
+    }
+
+    /** The schema has lost the key of the removed stage, so no successor can compute that topic again. */
+    @Test
+    void readersOfARemovedTopicWithoutASuccessorNameItsRows() {
+        JobSpec.Window ids = CountingFixture.createWindow("id", "ids");
+        fixture.submitJob(createJob(VERSION_1, ids, CountingFixture.createWindow("card", "cards")));
+        sendEvent(VERSION_1);
+        base.runForSeconds(3);
+        Runnable restore = base.saveShards(TopicKind.INPUT);
+        sendEvent(VERSION_1);
+        base.runForSeconds(1);
+        fixture.updateJob(createJob(VERSION_1, ids));
+        JobSpec reader = ChainedJobsTest.createReader("cards", "window_end", "card");
+        fixture.submitJob(reader.replaceSource(new SourceBuilder("cards", JobSpec.Format.AVRO)
+                        .setEventTimeField("window_end")
+                        .setMaxOutOfOrdernessMs(0)
+                        .setStartFromMs(JobSpec.Source.EARLIEST)
+                        .setSchema(createSchema("card", "window_end"))
+                        .buildSource())
+                .replaceRegistry(new SchemaRegistry("http://registry")));
+        base.runForSeconds(8);
+        fixture.updateJob(createJob(createSchema("id", "time"), ids));
+        restore.run();
+        base.runForSeconds(5);
+
+        DataLossReport report = base.acceptDataLoss();
+
+        assertThat(report.successions()).hasSize(1);
+        assertThat(base.getJob("reader").coverage())
+                .singleElement()
+                .matches(limit -> limit.detail().contains("the removed topic cards has no successor"));
+        assertThat(report.jobs()).extracting(DataLossReport.AffectedJob::name).contains("reader");
     }
 
     /** A power loss of the log holds its watermark for 30 s. */

@@ -18,7 +18,6 @@ import dev.gangway.simulation.check.OutputCheck;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.client.ModelConsumers;
 import dev.gangway.simulation.client.ModelProducer;
-import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.verifier.recount.LogRecord;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -153,7 +152,7 @@ class SuccessorTest {
     /** The workers and the log continue without the coordinators, so the fence reaches neither. */
     @ParameterizedTest(name = "isCutOff={0}")
     @ValueSource(booleans = {false, true})
-    void oldTopicHasNoRowAfterTheOverlap(boolean isCutOff) throws Exception {
+    void oldTopicHasNoRowAfterTheOverlap(boolean isCutOff) {
         fixture.submitJob(SPEC);
         fixture.produceRecords(TOPIC, 12);
         fixture.runForSeconds(1);
@@ -175,11 +174,11 @@ class SuccessorTest {
         fixture.awaitJobProgress();
 
         long lastRowMs = findLastTimestampMs("job-unique");
-        KnownIssue.expectFailureIf(
-                isCutOff,
-                "late-successor-rows",
-                "last row of the old topic",
-                () -> assertThat(lastRowMs).as("last row of the old topic").isLessThanOrEqualTo(overlapUntilMs));
+        assertThat(lastRowMs).as("last row of the old topic").isLessThanOrEqualTo(overlapUntilMs);
+        assertThat(fixture.getJob(JOB).successor().overlapUntilMs())
+                .isBetween(lastRowMs, fixture.simulator.getCurrentTimeMs());
+        // The partition has cost the shard's leader the epoch of the approval.
+        fixture.waitUntil(status -> status.shards().stream().allMatch(shard -> shard.waitsFor() == Wait.NONE));
     }
 
     private long findLastTimestampMs(String topic) {

@@ -425,8 +425,31 @@ final class JobOperations {
     void cancelJob(Transaction transaction, String name) {
         if (requireJob(transaction.getMetadata(), name).state() != JobState.CANCELED) {
             Job job = requireUnendedJob(transaction.getMetadata(), name);
-            JobTransitions.requestStop(transaction, job, JobState.CANCELED, clock.getWallClockMs());
+            boolean resumes = canCloseRoundsAfterSuspension(transaction.getMetadata(), job);
+            if (resumes) {
+                JobTransitions.stopJob(transaction, job, JobState.WAITING_FOR_SLOTS, "writing its last corrections");
+            }
+            JobTransitions.requestStop(
+                    transaction, transaction.getMetadata().getJob(job.id()), JobState.CANCELED, clock.getWallClockMs());
+            if (resumes) {
+                scheduler.deployJob(
+                        transaction, job.id(), new Scheduler.Trigger(null, "writing its last corrections", false));
+            }
         }
+    }
+
+    /** A {@code FAILED} job stays stopped: if it lacks memory, another attempt could fail the other jobs of its workers. */
+    private boolean canCloseRoundsAfterSuspension(Metadata metadata, Job job) {
+        if (job.state() != JobState.SUSPENDED
+                || !JobTransitions.mayHaveOpenRound(metadata, job)
+                || !MetadataInvariants.listMissingReferences(metadata, job).isEmpty()) {
+            return false;
+        }
+        boolean hasSlots = pool.countFreeSlots(metadata) >= SlotAllocator.countMinimumSlots(job.spec());
+        if (!hasSlots) {
+            requireCompleteMembership();
+        }
+        return hasSlots;
     }
 
     /** Precedes {@link #submitJob} and {@link #updateJob}. */

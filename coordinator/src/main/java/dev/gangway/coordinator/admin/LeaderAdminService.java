@@ -20,6 +20,7 @@ import dev.gangway.coordinator.status.ClusterStatusReader;
 import dev.gangway.coordinator.status.CoordinatorGroup;
 import dev.gangway.coordinator.status.IncidentRecorder;
 import dev.gangway.coordinator.status.JobStatusReader;
+import dev.gangway.coordinator.status.Overlaps;
 import dev.gangway.coordinator.topic.TopicLimit;
 import dev.gangway.coordinator.topic.TopicOperations;
 import dev.gangway.coordinator.update.DiscardedState;
@@ -381,7 +382,7 @@ public final class LeaderAdminService implements AdminService {
                 AdminEndpoint.ACCEPT_DATA_LOSS,
                 request,
                 transaction -> dataLossOperations.acceptDataLoss(transaction, request),
-                () -> Optional.ofNullable(store.getCommitted().getLossRecords().getLastReport()));
+                () -> Optional.ofNullable(Overlaps.describeLastLoss(store.getCommitted())));
     }
 
     private CompletableFuture<NodeStatus> changeNode(

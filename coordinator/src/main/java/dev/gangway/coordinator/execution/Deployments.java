@@ -45,6 +45,7 @@ final class Deployments {
         Topic corrections = spec.corrections() == null
                 ? null
                 : metadata.findTopic(spec.corrections().outputTopic());
+        long endWatermark = findEndWatermark(job, fence);
         return new Deployment(
                 job.id(),
                 job.attempt().number(),
@@ -71,10 +72,10 @@ final class Deployments {
                         definition.findReadFromMs(),
                         definition.startMs(),
                         definition.findCheckUntilMs(),
-                        findEndWatermark(job, fence),
+                        endWatermark,
                         definition.parentId() != 0,
                         LatestStart.findSubmissionEndMs(metadata, job),
-                        JobTransitions.closesRounds(metadata, job)),
+                        endWatermark != Watermarks.MIN && JobTransitions.closesRounds(metadata, job)),
                 job.findCommittedEpoch());
     }
 

@@ -79,10 +79,9 @@ public final class FormerStages {
         List<FormerWindow> formerWindows = new ArrayList<>();
         for (FormerWindow former : ended.spec().formerWindows()) {
             JobSpec.Window window = former.window();
-            if (job.spec().findWindow(window.stageId()) != null) {
-                formerWindows.add(former);
-            } else if (topicExists.test(window.outputTopic())
-                    && canComputeRemovedStage(ended.spec(), window.stageId(), startMs)) {
+            if (job.spec().findWindow(window.stageId()) != null
+                    || (topicExists.test(window.outputTopic())
+                            && canComputeRemovedStage(ended.spec(), window.stageId(), startMs))) {
                 // The stage also takes over the range of those that it has replaced.
                 boolean isFirst =
                         ended.spec().listFormerWindows(window.stageId()).indexOf(former) == 0;
@@ -125,7 +124,6 @@ public final class FormerStages {
         FormerWindow end = spec.findStageEnd(stageId);
         return end != null
                 && listRemovals(spec, startMs).contains(end)
-                && spec.source().mode() != JobSpec.Mode.BACKFILL
                 && end.endMs() < Watermarks.MAX
                 && spec.findUndeclaredField(end.window()) == null;
     }

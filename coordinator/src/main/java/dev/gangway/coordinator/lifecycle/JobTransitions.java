@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.lifecycle;
 
+import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the changes that stop a job. */
 public final class JobTransitions {
@@ -117,41 +119,76 @@ public final class JobTransitions {
 
     /** Stops the job where all of its partitions can end together, if it is running. */
     public static void requestStop(Transaction transaction, Job job, JobState state, long timeMs) {
-        if (JobSwitches.hasStarted(job) && job.state() != JobState.SUSPENDED) {
+        Fence.Switch pending = job.fence().pendingSwitch();
+        boolean isCanceling = pending != null && pending.stopState() == JobState.CANCELED;
+        if (state == JobState.CANCELED
+                && !isCanceling
+                && job.needsSlots()
+                && JobSwitches.mayHaveRows(job)
+                && canCloseRounds(transaction.getMetadata(), job)) {
+            // Only a new attempt learns of the cancellation. No stage follows, so a deferred switch need not reach its
+            // end.
+            JobSwitches.fenceJob(
+                    transaction,
+                    job,
+                    new Fence.Switch(job.findRunningDefinition(), state, timeMs, Watermarks.MIN),
+                    "writing its last rows");
+        } else if (isCanceling || (JobSwitches.hasStarted(job) && job.state() != JobState.SUSPENDED)) {
             JobSwitches.beginSwitch(transaction, job, state, "writing its last rows", timeMs);
         } else {
-            stopJob(transaction, job, state, describeOperatorStop(job, state, true, false));
+            stopJob(
+                    transaction,
+                    job,
+                    state,
+                    describeOperatorStop(
+                            job, state, true, transaction.getMetadata().findCompleteWatermark(job)));
         }
     }
 
-    /**
-     * Whether {@code job} is being canceled, and its attempts write the corrections of the rounds that are open at its end. The end of
-     * a pending update may still move.
-     */
+    /** Whether {@code job} or its parent is being canceled, and its attempts write the corrections of the rounds that are open at their end. */
     public static boolean closesRounds(Metadata metadata, Job job) {
-        Fence.Switch pending = job.fence().pendingSwitch();
-        return metadata.getClusterVersion() >= VersionRange.VERSION_8
-                && job.definition().parentId() == 0
-                && writesCorrections(job)
-                && pending != null
-                && pending.stopState() == JobState.CANCELED
-                && pending.definition().equals(job.definition());
+        Fence.Switch pending = metadata.findFence(job).pendingSwitch();
+        return canCloseRounds(metadata, job) && pending != null && pending.stopState() == JobState.CANCELED;
+    }
+
+    /** Whether a cancellation may have corrections to write, since the job has committed a late record. */
+    public static boolean mayHaveOpenRound(Metadata metadata, Job job) {
+        return canCloseRounds(metadata, job)
+                && metadata.findNewestCopy(job).progress().counts().late() > 0;
+    }
+
+    /** Whether an attempt of {@code bootstrap} that has begun after the cancellation of {@code parent} has committed its last round. */
+    public static boolean hasClosedRounds(Metadata metadata, Job parent, Job bootstrap) {
+        Long endWatermark = parent.fence().endWatermark();
+        return endWatermark != null
+                && bootstrap.state() == JobState.RUNNING
+                && metadata.listCopies(parent).stream()
+                        .allMatch(copy ->
+                                copy.attempt().number() < bootstrap.attempt().number())
+                && bootstrap.findEmittedWatermark()
+                        >= Math.min(endWatermark, BootstrapProgress.findEndWatermark(bootstrap));
+    }
+
+    private static boolean canCloseRounds(Metadata metadata, Job job) {
+        return metadata.getClusterVersion() >= VersionRange.VERSION_8 && writesCorrections(job);
     }
 
     private static boolean writesCorrections(Job job) {
         return job.spec().corrections() != null && job.spec().source().mode() != JobSpec.Mode.BACKFILL;
     }
 
-    public static String describeOperatorStop(Job job, JobState state, boolean reached, boolean hasClosedRounds) {
+    /** @param openRoundsEndMs the watermark at which a stage has an open round, or null if all are closed */
+    public static String describeOperatorStop(
+            Job job, JobState state, boolean reached, @Nullable Long openRoundsEndMs) {
         String reason = state.name().toLowerCase(Locale.ROOT) + " by the operator"
                 + (reached ? "" : "; some partitions may have rows beyond committed_watermark");
         if (state != JobState.CANCELED
-                || hasClosedRounds
+                || openRoundsEndMs == null
                 || !writesCorrections(job)
                 || job.progress().counts().late() == 0) {
             return reason;
         }
-        long watermark = job.findEmittedWatermark();
+        long watermark = openRoundsEndMs;
         long roundStartMs = job.findRunningDefinition().buildTaskSpec().windows().stream()
                 .mapToLong(window -> Watermarks.roundDown(watermark, window.computeCorrectionIntervalMs()))
                 .reduce(watermark, Math::min);

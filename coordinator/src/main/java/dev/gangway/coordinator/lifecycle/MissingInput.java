@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Names the rows and corrections of a job that need input outside its {@link InputRange}. A line stays for as long as the job. */
 public final class MissingInput {
@@ -48,6 +50,13 @@ public final class MissingInput {
         Succession succession = job.lineage().predecessor();
         if (succession != null) {
             limits.addAll(describeSuccessorLimits(metadata, job, succession));
+        }
+        Coverage input = findUnreplacedInput(metadata, job);
+        if (input != null) {
+            limits.add(new Coverage(
+                    null,
+                    Math.max(job.findCommittedEpoch().watermark(), input.untilMs()),
+                    "rows may be wrong, because they derive from another job's: " + input.detail()));
         }
         return limits;
     }
@@ -117,21 +126,7 @@ public final class MissingInput {
                             + " may get no more corrections, because a former definition is no longer stored,"
                             + " or reads a field that the schema has lost"));
         }
-        Job replaced = metadata.findJob(succession.predecessor());
-        if (replaced != null) {
-            for (FormerWindow removal : FormerStages.listRemovals(replaced.spec(), startMs)) {
-                String topic = removal.window().outputTopic();
-                // A removal that was pending has ended at the successor's start.
-                boolean hasOverlap = removal.endMs() < Watermarks.MAX || startMs == Watermarks.MIN;
-                if (hasOverlap && !succession.topics().containsKey(topic) && metadata.findTopic(topic) != null) {
-                    limits.add(new Coverage(
-                            topic,
-                            removal.endMs(),
-                            "the removed topic " + topic + " has no successor, so its rows from " + formatTime(startMs)
-                                    + " on are not computed again; they may be incomplete, or count lost records"));
-                }
-            }
-        }
+        limits.addAll(describeUnreplacedTopics(metadata, succession));
         UpdateHistory updates = job.spec().source().decoding().updates();
         boolean wasContinued = metadata.listPredecessors(job).stream()
                 .anyMatch(predecessor -> predecessor.spec().source().mode() != JobSpec.Mode.BACKFILL);
@@ -146,6 +141,47 @@ public final class MissingInput {
                             + " submitted before 'cluster finalize-upgrade'; keep those of the old topic"));
         }
         return limits;
+    }
+
+    /** The topics that were removed after the start of the successor, and that it cannot compute again. */
+    private static List<Coverage> describeUnreplacedTopics(Metadata metadata, Succession succession) {
+        Job replaced = metadata.findJob(succession.predecessor());
+        if (replaced == null) {
+            return List.of();
+        }
+        long startMs = succession.overlapFromMs();
+        List<Coverage> limits = new ArrayList<>();
+        for (FormerWindow removal : FormerStages.listRemovals(replaced.spec(), startMs)) {
+            String topic = removal.window().outputTopic();
+            // A removal that was pending has ended at the successor's start.
+            boolean hasOverlap = removal.endMs() < Watermarks.MAX || startMs == Watermarks.MIN;
+            if (hasOverlap && !succession.topics().containsKey(topic) && metadata.findTopic(topic) != null) {
+                limits.add(new Coverage(
+                        topic,
+                        removal.endMs(),
+                        "the removed topic " + topic + " has no successor, so its rows from " + formatTime(startMs)
+                                + " on are not computed again; they may be incomplete, or count lost records"));
+            }
+        }
+        return limits;
+    }
+
+    /** The limit of such a topic if {@code job} reads it, also through other jobs; otherwise null. */
+    public static @Nullable Coverage findUnreplacedInput(Metadata metadata, Job job) {
+        Job writer = metadata.findWriter(job.definition().inputTopicId());
+        if (writer == null) {
+            return null;
+        } else if (writer.lineage().successor() == null) {
+            return findUnreplacedInput(metadata, writer);
+        }
+        return metadata.getJobs().stream()
+                .filter(other ->
+                        metadata.listPredecessors(other).stream().anyMatch(former -> former.id() == writer.id()))
+                .flatMap(other -> Stream.ofNullable(other.lineage().predecessor()))
+                .flatMap(succession -> describeUnreplacedTopics(metadata, succession).stream())
+                .filter(limit -> job.spec().source().topic().equals(limit.outputTopic()))
+                .findFirst()
+                .orElseGet(() -> findUnreplacedInput(metadata, writer));
     }
 
     private static String describeCause(InputRange range) {

@@ -234,10 +234,13 @@ public final class Successors {
         return deletionsByJobId.getOrDefault(job.id(), Watermarks.MIN);
     }
 
-    /** What the status of each successor will say about missing input. Follows {@link #replaceJobs}. */
+    /** What the status of each successor, and of each job that reads a topic without one, will say. Follows {@link #replaceJobs}. */
     public List<AffectedJob> listLimits() {
-        return deletionsByJobId.keySet().stream()
-                .map(metadata::getJob)
+        return metadata.getJobs().stream()
+                .filter(job -> deletionsByJobId.containsKey(job.id())
+                        || (!deletionsByJobId.isEmpty()
+                                && !job.state().hasEnded()
+                                && MissingInput.findUnreplacedInput(metadata, job) != null))
                 .flatMap(job ->
                         MissingInput.describeLimits(
                                         metadata, InputRange.findRange(metadata, job, this::getDeletedThroughMs))
@@ -266,14 +269,26 @@ public final class Successors {
     private static List<Job> listReaders(Metadata metadata, Job writer, Predicate<Job> removedTopicFilter) {
         return metadata.getJobs().stream()
                 .filter(job -> !job.state().hasEnded())
-                .filter(job -> metadata.findTopic(job.definition().inputTopicId()) != null)
-                .filter(job ->
-                        metadata.getTopic(job.definition().inputTopicId()).jobId() == writer.firstCopyId())
-                .filter(job -> writer.definition().removedStages().stream()
-                                .noneMatch(stage -> stage.outputTopicId()
-                                        == job.definition().inputTopicId())
-                        || removedTopicFilter.test(job))
+                .filter(job -> {
+                    Topic input = metadata.findTopic(job.definition().inputTopicId());
+                    return input != null
+                            && (isRemovedTopic(metadata, writer, input)
+                                    ? removedTopicFilter.test(job)
+                                    : input.jobId() == writer.firstCopyId());
+                })
                 .toList();
+    }
+
+    /** A topic that was removed before the start of {@code writer} still belongs to a predecessor. */
+    private static boolean isRemovedTopic(Metadata metadata, Job writer, Topic topic) {
+        return topic.jobId() == writer.firstCopyId()
+                ? writer.definition().removedStages().stream()
+                        .anyMatch(stage -> stage.outputTopicId() == topic.info().id())
+                : metadata.listPredecessors(writer).stream().anyMatch(job -> job.id() == topic.jobId())
+                        && writer.spec().formerWindows().stream()
+                                .anyMatch(former -> former.window()
+                                        .outputTopic()
+                                        .equals(topic.info().name()));
     }
 
     /** The state in which the job is stopped or about to stop; null if its successor is to run. */

@@ -45,8 +45,8 @@ public final class SwitchSupervisor {
     private static final long CHECK_INTERVAL_MS = 100;
     /** A stop waits this long for its last rows, and a switch for a bootstrap that it can take over. */
     private static final long TIMEOUT_MS = 3_000;
-    /** A cancellation that has reached its watermark waits this long for the corrections of the open rounds. */
-    private static final long CORRECTIONS_TIMEOUT_MS = 20_000;
+    /** The cancellation of a job with late records waits this long for its state and the corrections of the open rounds. */
+    private static final long CORRECTIONS_TIMEOUT_MS = 60_000;
     /** The parent stops for a bootstrap that is this close to its watermark. */
     private static final long MAX_BOOTSTRAP_LAG_MS = 1_000;
     /** A bootstrap that has lost a worker waits for its parent's restart, which usually follows within this time. */
@@ -155,13 +155,15 @@ public final class SwitchSupervisor {
         long nowMs = clock.getWallClockMs();
         boolean timedOut = Math.abs(nowMs - pending.timeMs()) >= TIMEOUT_MS;
         Long endWatermark = job.fence().endWatermark();
+        // No stage follows a cancellation, so none can contradict a lookup.
+        boolean closesRounds = JobTransitions.closesRounds(store.getProposed(), job);
         boolean committed = endWatermark != null
                 && job.findCommittedEpoch().watermark() >= endWatermark
                 && !hasUnfinishedStage(job)
                 && !awaitsLogTime(job)
                 && !RowSchemas.awaitsSchemaId(job)
-                && !awaitsFormerLookups(job, pending);
-        long answeredWatermark = committed ? findAnsweredWatermark(job, pending) : Watermarks.MIN;
+                && (closesRounds || !awaitsFormerLookups(job, pending));
+        long answeredWatermark = committed && !closesRounds ? findAnsweredWatermark(job, pending) : Watermarks.MIN;
         if (answeredWatermark > job.findCommittedEpoch().watermark()) {
             return transaction ->
                     JobSwitches.deferSwitch(transaction, job, pending, answeredWatermark, estimateLogTimeMs());
@@ -171,14 +173,19 @@ public final class SwitchSupervisor {
         if (stopState != null) {
             boolean reached =
                     committed && job.findCommittedEpoch().emitPositions().isEmpty();
-            boolean closesRounds = JobTransitions.closesRounds(store.getProposed(), job);
-            // The switch has restarted the job, and an earlier attempt's commit says nothing about the open rounds.
-            boolean hasClosedRounds = closesRounds && reached && job.state() == JobState.RUNNING;
+            // The cancellation has restarted the job, and an earlier attempt's commit says nothing about the open
+            // rounds.
+            boolean hasClosedRounds = closesRounds
+                    && reached
+                    && job.state() == JobState.RUNNING
+                    && listCorrectingBootstraps(job).stream()
+                            .allMatch(bootstrap -> JobTransitions.hasClosedRounds(store.getProposed(), job, bootstrap));
             boolean awaitsCorrections = closesRounds
                     && !hasClosedRounds
                     && (!timedOut
-                            || (committed
-                                    && job.state() == JobState.RUNNING
+                            || (JobTransitions.mayHaveOpenRound(store.getProposed(), job)
+                                    && !lacksSpace(job)
+                                    && StageBootstraps.describeFailure(store.getProposed(), job) == null
                                     && Math.abs(nowMs - pending.timeMs()) < CORRECTIONS_TIMEOUT_MS));
             return ((reached || timedOut) && !awaitsCorrections) || !running
                     ? transaction -> stopJob(transaction, job, pending, stopState, reached, hasClosedRounds)
@@ -208,6 +215,13 @@ public final class SwitchSupervisor {
                                                 .equals(pending.definition().spec())));
             }
         };
+    }
+
+    /** The bootstraps whose rows a late record may have made wrong. */
+    private List<Job> listCorrectingBootstraps(Job job) {
+        return store.getProposed().listBootstraps(job).stream()
+                .filter(bootstrap -> job.progress().counts().late() > 0 && StageBootstraps.mayHaveRows(bootstrap))
+                .toList();
     }
 
     /** A new max_out_of_orderness must not apply to a batch that has been read: that could change the holds after it. */
@@ -292,9 +306,18 @@ public final class SwitchSupervisor {
             JobState state,
             boolean reached,
             boolean hasClosedRounds) {
+        Metadata metadata = transaction.getMetadata();
+        if (hasClosedRounds) {
+            // A bootstrap may have committed after the job.
+            transaction.addChange(new Change.PublishWatermark(
+                    job.id(),
+                    BootstrapProgress.limitToBootstrappedRows(
+                            job, job.findEmittedWatermark(), metadata.listBootstraps(job))));
+        }
+        long completeWatermark = metadata.findCompleteWatermark(metadata.getJob(job.id()));
         // A bootstrap that has not caught up keeps committed_watermark behind the other stages' rows.
-        boolean endsTogether = reached
-                && job.progress().visibleWatermark() >= job.findCommittedEpoch().watermark();
+        boolean endsTogether =
+                reached && completeWatermark >= job.findCommittedEpoch().watermark();
         if (reached || pending.definition().equals(job.definition())) {
             JobSwitches.endSwitch(transaction, job, reached, estimateLogTimeMs());
         } else if (!state.hasEnded()) {
@@ -306,7 +329,8 @@ public final class SwitchSupervisor {
                 transaction,
                 transaction.getMetadata().getJob(job.id()),
                 state,
-                JobTransitions.describeOperatorStop(job, state, endsTogether, hasClosedRounds));
+                JobTransitions.describeOperatorStop(
+                        job, state, endsTogether, hasClosedRounds ? null : completeWatermark));
     }
 
     private @Nullable Consumer<Transaction> superviseFormerStages(Job job) {

@@ -102,7 +102,7 @@ public final class ClusterStatusReader {
                         ? null
                         : membership.getRollbackDetector().describeWait(),
                 listWarnings(metadata),
-                metadata.getLossRecords().getLastReport(),
+                Overlaps.describeLastLoss(metadata),
                 metadata.getIncidents().incidents().stream()
                         .filter(incident -> incident.kind() != Incident.Kind.DELAYED_RESULTS)
                         .toList(),

@@ -155,8 +155,8 @@ public final class JobStatusReader {
                 metrics == null ? null : metrics.findWatermarkHolder(),
                 summary,
                 copyStatuses,
-                job.lineage().predecessor(),
-                job.lineage().successor(),
+                Overlaps.describeSuccession(store.getCommitted(), job.lineage().predecessor()),
+                Overlaps.describeSuccession(store.getCommitted(), job.lineage().successor()),
                 warnings.listWarnings(
                         store.getCommitted(),
                         job,

@@ -212,8 +212,8 @@ public final class JobDefinitions {
     }
 
     /**
-     * A stage that an earlier update removed continues in its topic, and leaves {@code removedStages}. A backfill has no
-     * bootstrap, because a second reader would not end at the same offsets.
+     * A stage that an earlier update removed continues in its topic, and leaves {@code removedStages}. One that is added to a
+     * backfill has no bootstrap, because that job pins no input that it has read.
      */
     private JobDefinition.Stage addWindowStage(
             Job job, JobSpec.Window window, List<JobDefinition.RemovedStage> removedStages) {

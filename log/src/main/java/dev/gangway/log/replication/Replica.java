@@ -51,6 +51,10 @@ public final class Replica implements ShardLog.Listener {
     private ShardInfo shard;
     private RecordedPosition recordedPosition;
     private long acceptedSegmentsEndPosition;
+
+    /** Whether the segments were lost when the last approval arrived, and have been ever since. It then outlasts its leader epoch. */
+    private boolean hasApprovedLoss;
+
     private List<ReadOffset> readOffsets = List.of();
     private long segmentBytes;
     private boolean healthy;
@@ -112,6 +116,9 @@ public final class Replica implements ShardLog.Listener {
             // An approval of cluster version 7 states no extent, so it covers what this replica has reported.
             acceptedSegmentsEndPosition = findLostSegmentsEndPosition();
         }
+        hasApprovedLoss |= position.lossAcceptedEpoch() != recordedPosition.lossAcceptedEpoch()
+                && accepted != null
+                && findLostSegmentsEndPosition() != 0;
         recordedPosition = position;
     }
 
@@ -226,6 +233,7 @@ public final class Replica implements ShardLog.Listener {
     private void maintainStore(ShardStore loadedStore, RepairScheduler scheduler) {
         scheduler.handleTick();
         loadedStore.maintainFiles(scheduler::getRetainedPosition);
+        hasApprovedLoss = hasApprovedLoss && findLostSegmentsEndPosition() != 0;
         for (SegmentRepair.Failure failure : scheduler.listFailures()) {
             if (failure.position() >= loadedStore.getCommitPosition()
                     && shard.replicas().size() > 1) {
@@ -240,7 +248,7 @@ public final class Replica implements ShardLog.Listener {
                 if (failure.position() >= log.findSegmentBase(log.getEndPosition())) {
                     // Once the segment is sealed, a reload or a follower no longer needs the lost entry.
                     leader.rollSegment();
-                } else if (recordedPosition.lossAcceptedEpoch() == shard.leaderEpoch()) {
+                } else if (hasApprovedLoss || recordedPosition.lossAcceptedEpoch() == shard.leaderEpoch()) {
                     LossAcceptance.trimLostEntries(leader, failure, acceptedSegmentsEndPosition);
                 }
                 return;

@@ -10,7 +10,7 @@ import java.util.TreeMap;
  *
  * @param topics the successor's output topics, by the predecessor's
  * @param overlapFromMs the successor writes every row from this time on; {@code Watermarks.MIN} for all retained input
- * @param overlapUntilMs the predecessor's rows end by this time, unless its output shards' leaders receive the fence later
+ * @param overlapUntilMs the predecessor's rows end by this time. The metadata stores the time of the replacement, which the status raises
  */
 public record Succession(
         String predecessor,
@@ -21,5 +21,9 @@ public record Succession(
         long overlapUntilMs) {
     public Succession {
         topics = Collections.unmodifiableMap(new TreeMap<>(topics));
+    }
+
+    public Succession replaceOverlapUntil(long newOverlapUntilMs) {
+        return new Succession(predecessor, successor, cause, topics, overlapFromMs, newOverlapUntilMs);
     }
 }

@@ -118,7 +118,9 @@ public final class JobReader {
                                         corrections.path("max_lateness_ms").asLong(),
                                         readFormerValues(corrections.path("former_max_lateness")),
                                         readInputJumps(status.path("history"))),
-                                hasStopped ? status.path("committed_watermark").asLong() : Long.MAX_VALUE));
+                                hasStopped ? status.path("committed_watermark").asLong() : Long.MAX_VALUE,
+                                // The reason is longer if rows or corrections may be missing.
+                                status.path("reason").asText().equals("canceled by the operator")));
     }
 
     /** {@code history} is that member of the job's status. */

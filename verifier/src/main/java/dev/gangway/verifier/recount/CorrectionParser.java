@@ -37,7 +37,8 @@ final class CorrectionParser {
             violations.addViolation(Violation.UNDECODABLE_ROW, record.topic(), record::describeLocation);
         } else if (stageIndex >= 0
                 && record.timestampMs()
-                        <= Objects.requireNonNull(job.corrections()).throughMs()) {
+                        <= Objects.requireNonNull(job.corrections())
+                                .findLastRoundMs(job.windows().get(stageIndex))) {
             sendCorrection(record, value, stages.get(stageIndex));
         }
         return record.timestampMs();

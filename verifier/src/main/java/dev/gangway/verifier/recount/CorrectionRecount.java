@@ -70,7 +70,7 @@ final class CorrectionRecount {
         this.startFromMs = startFromMs;
         this.violations = violations;
         intervalMs = Corrections.computeIntervalMs(window);
-        throughMs = corrections.throughMs();
+        throughMs = corrections.findLastRoundMs(window);
         ruleLength = RuleInput.countLongs(window);
         mayBeLate = !job.source().isBackfill()
                 && (job.source().eventTimeField() != null || job.history().liveFromMs() != Long.MIN_VALUE);
@@ -91,7 +91,7 @@ final class CorrectionRecount {
         if (plainEnd == lateEnd) {
             return;
         }
-        long roundMs = corrections.coversCopy(eventTimeMs, effectiveTimeMs)
+        long roundMs = corrections.coversCopy(eventTimeMs, effectiveTimeMs) && effectiveTimeMs < corrections.findEndMs()
                 ? effectiveTimeMs - Math.floorMod(effectiveTimeMs, intervalMs) + intervalMs
                 : Long.MAX_VALUE;
         long[] values = Arrays.copyOfRange(
@@ -204,7 +204,7 @@ final class CorrectionRecount {
 
     private void compareRows(long key, List<Duplicates> copies, long roundMs, LongLongPair range) {
         long firstEnd = Math.max(range.leftLong(), window.findNextWindowEnd(Math.max(startFromMs, Recount.START_MS)));
-        long lastEnd = Math.min(range.rightLong(), window.range().throughMs());
+        long lastEnd = Math.min(Math.min(range.rightLong(), window.range().throughMs()), corrections.findEndMs());
         Map<RowId, long[]> current =
                 new KeyRecount(job, window, valueTable).computeRows(copies, roundMs - intervalMs, firstEnd, lastEnd);
         Map<RowId, long[]> corrected =

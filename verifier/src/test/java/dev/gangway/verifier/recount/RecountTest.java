@@ -3,6 +3,8 @@ package dev.gangway.verifier.recount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.verifier.job.Corrections;
+import dev.gangway.verifier.job.Job;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -59,6 +61,23 @@ class RecountTest {
         records.set(index, new LogRecord(topic, row.partition(), row.offset(), row.timestampMs(), row.key(), value));
 
         assertThat(findViolations()).contains(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void comparesTheLastRoundOnlyIfACancellationHasClosedIt(boolean closesLastRound) {
+        int index = findIndex(record -> record.topic().equals("corrections"));
+        long roundMs = records.get(index).timestampMs();
+        Corrections all = reference.getJob().corrections();
+        Job stopped = reference
+                .getJob()
+                .replaceCorrections(
+                        new Corrections(all.outputTopic(), all.maxLateness(), roundMs - 1, closesLastRound));
+        assertThat(Recount.checkRecords(stopped, records).describeMismatches()).isEmpty();
+
+        records.remove(index);
+
+        assertThat(Recount.checkRecords(stopped, records).provesMismatch()).isEqualTo(closesLastRound);
     }
 
     @Test
