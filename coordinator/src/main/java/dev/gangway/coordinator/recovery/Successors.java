@@ -30,6 +30,7 @@ import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import dev.gangway.runtime.SuccessorNames;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,8 +65,7 @@ public final class Successors {
     private final Metadata metadata;
     private final ShardHealth health;
 
-    /** A writer has a lower id than its readers, since its topic exists before their submission. */
-    private final NavigableMap<Long, Replacement> replacementsByJobId = new TreeMap<>();
+    private final Map<Long, Replacement> replacementsByJobId = new TreeMap<>();
 
     private final Map<String, String> newTopicNames = new HashMap<>();
 
@@ -153,7 +153,8 @@ public final class Successors {
         Map<Long, Long> startsByJobId = new HashMap<>();
         // A reader that lags has not counted the rows from this time on.
         Map<Long, Long> unreadTimesByJobId = new HashMap<>();
-        replacementsByJobId.descendingMap().forEach((jobId, replacement) -> {
+        NavigableMap<Long, Replacement> writersFirst = sortWritersFirst();
+        writersFirst.descendingMap().forEach((jobId, replacement) -> {
             Job job = metadata.getJob(jobId);
             long startMs = replacement.startMs();
             long originalStartMs = metadata.findOriginalJob(job).findFirstStartMs();
@@ -186,7 +187,7 @@ public final class Successors {
             unreadTimesByJobId.put(jobId, unreadFromMs);
         });
         List<Succession> successions = new ArrayList<>();
-        replacementsByJobId.forEach((jobId, replacement) -> {
+        writersFirst.forEach((jobId, replacement) -> {
             Job job = metadata.findJob(jobId);
             if (job != null && findStopState(job) == JobState.CANCELED) {
                 JobTransitions.stopJob(transaction, job, JobState.CANCELED, replacement.cause());
@@ -201,6 +202,22 @@ public final class Successors {
             }
         });
         return successions;
+    }
+
+    /** Ids do not give this order: a successor follows the readers of a topic that its predecessor has removed. */
+    private NavigableMap<Long, Replacement> sortWritersFirst() {
+        Map<Long, Integer> depthsByJobId = replacementsByJobId.keySet().stream()
+                .collect(Collectors.toMap(jobId -> jobId, jobId -> countUpstreamJobs(metadata.getJob(jobId))));
+        NavigableMap<Long, Replacement> sorted =
+                new TreeMap<>(Comparator.comparing((Long jobId) -> requireNonNull(depthsByJobId.get(jobId)))
+                        .thenComparing(Comparator.naturalOrder()));
+        sorted.putAll(replacementsByJobId);
+        return sorted;
+    }
+
+    private int countUpstreamJobs(Job job) {
+        Job writer = metadata.findWriter(job.definition().inputTopicId());
+        return writer == null ? 0 : 1 + countUpstreamJobs(writer);
     }
 
     /**
