@@ -20,6 +20,5 @@ With the tests written first, 16 of the 30 cases of `ContinuationRecountTest` fa
 
 ## What remains
 
-- A backfill that is submitted during a hold of over 87 s, as in the backlog of a long outage, has too high a start.
-- A backfill from before version 8 has neither the progress nor the writer's watermark, and uses its last events.
+- A backfill from before version 8 has no progress, no writer's watermark and no [bound of a backlog's hold](../bugs/job-updates/bug-continuation-bounds.md), and uses its last events and its submission.
 - A reader of count rows lacks the events of the wait, since it cannot read corrections. Only removing [the delay](../bugs/job-updates/bug-G8-continued-backfill-loses-rows.md) would change that.

@@ -1,4 +1,4 @@
-# continuation-bounds: a continuation's suspension of limits can be wrong (open)
+# continuation-bounds: a continuation's suspension of limits can be wrong (open before the finalization)
 
 **Found by** a model, while it fixed [continuation-ignores-disorder](bug-continuation-ignores-disorder.md).
 
@@ -8,8 +8,18 @@
 
 | case | cause | expected failure in `ContinuationRecountTest` |
 |---|---|---|
-| the backfill is submitted during a hold of over 87 s, by default | the jump's start allows for one fault's hold, but a backlog holds the watermark longer | `backlogOfAnOutageIsCountedIfTheBackfillIsSubmittedDuringIt` |
+| before `cluster finalize-upgrade`, the backfill is submitted during a hold of over 87 s, by default | the jump's start allows for one fault's hold, but a backlog holds the watermark longer | none |
 | before `cluster finalize-upgrade`, a bridge's progress is behind its last events | the backfill's checkpoint lacks the progress | `eventsAfterTheProgressOfABridgeAreCounted` |
 | a reader is submitted before the finalization, and its ids recur | its jumps are stored as a longer former retention, which also selects the canonical copies | `readerKeepsRecurringIdsOfTheBackfill` |
 
-**Test.** Each of those passes with a short outage, or at cluster version 8.
+**Fix of the first case, at cluster version 8.** The backfill's checkpoints bound the hold (`BacklogBound`): they have the start of a fault of over 1 s, and follow the event times of its backlog.
+A fault may also have begun after the last batch, so the ordinary bound counts from that batch instead of the submission.
+
+| rejected | why |
+|---|---|
+| run a `LiveWatermark` in the backfill | exact, but its state has 120 bytes for each producer, and every deferred range keeps a checkpoint |
+| the oldest event time of the last batches | a history that is loaded just before the backfill would make every continuation read all input |
+
+**Cost.** A backfill's checkpoint has about 35 more bytes for each partition. The continuation of a topic that was idle before the submission corrects records that are later by that idle time.
+
+**Test.** `backlogOfAnOutageIsCountedIfTheBackfillIsSubmittedDuringIt` submits the backfill before the backlog, at its beginning and 40 s into it. The other cases pass at cluster version 8.

@@ -252,9 +252,10 @@ class ContinuationRecountTest {
     }
 
     /** The job's {@code computeMaxFaultHoldMs} is 17 s. The backlog of the longer outage holds a live watermark further back. */
-    @ParameterizedTest(name = "outageSeconds={0}")
-    @ValueSource(ints = {12, 90})
-    void backlogOfAnOutageIsCountedIfTheBackfillIsSubmittedDuringIt(int outageSeconds) throws Exception {
+    @ParameterizedTest(name = "outageSeconds={0} backlogSeconds={1} stepMs={2}")
+    @CsvSource({"12, 1, 100", "90, 1, 100", "90, 0, 100", "60, 40, 40"})
+    void backlogOfAnOutageIsCountedIfTheBackfillIsSubmittedDuringIt(int outageSeconds, int backlogSeconds, int stepMs)
+            throws Exception {
         JobSpec job = createJob("job", CARDS, createCoarseWindow(20, 5, JobSpec.Emit.EVERY_WINDOW));
         JobSpec reference = createJob("reference", CARDS.replaceOutputTopic("reference-cards"));
         fixture.submitJob(reference);
@@ -263,18 +264,24 @@ class ContinuationRecountTest {
         base.getLogNode(0).pauseProcess();
         base.runForSeconds(outageSeconds);
         base.getLogNode(0).resumeProcess();
-        fixture.startSending(() -> fixture.sendEventToAllPartitions(
-                eventTimeMs.updateAndGet(timeMs -> Math.min(timeMs + 100, fixture.getTimeMs()))));
-        base.runForSeconds(1);
+        Runnable sendBacklog = () -> fixture.startSending(() -> fixture.sendEventToAllPartitions(
+                eventTimeMs.updateAndGet(timeMs -> Math.min(timeMs + stepMs, fixture.getTimeMs()))));
+        if (backlogSeconds > 0) {
+            sendBacklog.run();
+            base.runForSeconds(backlogSeconds);
+        }
 
         finishBackfill(job);
+        if (backlogSeconds == 0) {
+            sendBacklog.run();
+        }
         fixture.updateJob(job);
-        base.runForSeconds(35);
+        base.runForSeconds(backlogSeconds + 35);
         fixture.stopSending("job");
         base.runForSeconds(25);
 
         assertThat(base.getJob("reference").totals().late()).isZero();
-        assertCorrectedCounts(job, outageSeconds * 1_000L > job.source().computeMaxFaultHoldMs());
+        assertCorrectedCounts(job, false);
     }
 
     private void assertCorrectedCounts(JobSpec job, boolean isBoundTooHigh) throws Exception {

@@ -302,8 +302,7 @@ class DiscardedStateTest {
             assertThat(rows).isEqualTo(fixture.recountRows("card", sizeSeconds, EARLIEST));
             return;
         }
-        long plannedMs =
-                Instant.parse(plan.substring(plan.lastIndexOf(' ') + 1)).toEpochMilli();
+        long plannedMs = readPlannedStartMs(plan);
         // The plan allows 5 s for further deletions.
         assertThat(plannedMs).isLessThanOrEqualTo(suspensionMs + sizeSeconds * 1_000 + 5_000);
         assertThat(rows)
@@ -318,6 +317,33 @@ class DiscardedStateTest {
         List<String> expected =
                 fixture.recountRows("card", sizeSeconds, coverage.get(0).untilMs());
         assertThat(rows).as("rows after the status").containsAll(expected);
+    }
+
+    /** Only the leader's report says how much input is deleted. Without it, the job would pass the switch before a bootstrap has found that. */
+    @Test
+    void undoWhileTheInputDoesNotReportSkipsOnlyTheRowsThatThePlanNames() {
+        startJob(10, READ_BACK_SECONDS + 20);
+        base.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, "job")));
+        long suspensionMs = fixture.getTimeMs();
+        fixture.updateJob(createJob(0));
+        sendEvents(125);
+        base.getLogNode(0).pauseProcess();
+        base.runForSeconds(4);
+        base.simulator.scheduleAction(Duration.ofSeconds(1), base.getLogNode(0)::resumeProcess);
+
+        String plan = fixture.planUpdate(createJob(10)).get(0);
+        fixture.updateJob(createJob(10));
+        sendEvents(3);
+        base.callAdmin((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, "job")));
+        sendEvents(15);
+        fixture.stopSending("job");
+
+        assertThat(readPlannedStartMs(plan)).isLessThanOrEqualTo(suspensionMs + 10_000);
+        assertThat(fixture.readRows("cards")).containsAll(fixture.recountRows("card", 10, readPlannedStartMs(plan)));
+    }
+
+    private static long readPlannedStartMs(String plan) {
+        return Instant.parse(plan.substring(plan.lastIndexOf(' ') + 1)).toEpochMilli();
     }
 
     /** The first window of the added stage ends 600 s ahead, but the input of its replacement is retained. */

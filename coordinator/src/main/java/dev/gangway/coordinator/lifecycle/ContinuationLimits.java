@@ -91,7 +91,8 @@ public final class ContinuationLimits {
         JobSpec.Source source = live.source();
         long submittedAtMs = backfill.submittedAtMs() - UpdateHistory.CLOCK_MARGIN_MS;
         long clockBoundMs = source.hasProducerHolds()
-                ? submittedAtMs - source.computeMaxFaultHoldMs() - source.maxOutOfOrdernessMs()
+                ? findHoldStartMs(source, backfill.findCommittedEpoch().checkpoints(), submittedAtMs)
+                        - source.maxOutOfOrdernessMs()
                 : submittedAtMs;
         long fromMs = backfill.findCommittedEpoch().checkpoints().stream()
                 .mapToLong(checkpoint -> findPartitionWatermark(source, checkpoint))
@@ -104,6 +105,23 @@ public final class ContinuationLimits {
         }
         // Earlier records expire in any job.
         return Math.max(fromMs, submittedAtMs - JobSpec.MAX_DURATION_MS);
+    }
+
+    /** The earliest time at which a fault or its backlog can hold the watermark after {@code checkpoints}. */
+    private static long findHoldStartMs(JobSpec.Source source, List<SourceCheckpoint> checkpoints, long submittedAtMs) {
+        // A fault of any length may have begun after the last batch.
+        long endMs = Math.min(
+                submittedAtMs,
+                checkpoints.stream()
+                        .mapToLong(SourceCheckpoint::readLastAppendMs)
+                        .filter(timeMs -> timeMs != Watermarks.MIN)
+                        .max()
+                        .orElse(submittedAtMs));
+        long minStartMs = endMs - source.computeMaxFaultHoldMs();
+        return checkpoints.stream()
+                .filter(checkpoint -> checkpoint.readLastAppendMs() >= minStartMs)
+                .mapToLong(SourceCheckpoint::readHoldStartMs)
+                .reduce(minStartMs, Math::min);
     }
 
     /** A lower bound of a watermark that follows a writer or a bridge, or {@link Watermarks#MAX} if only the clock bounds it. */

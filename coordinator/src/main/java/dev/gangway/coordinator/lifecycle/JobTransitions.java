@@ -177,7 +177,7 @@ public final class JobTransitions {
         return job.spec().corrections() != null && job.spec().source().mode() != JobSpec.Mode.BACKFILL;
     }
 
-    /** @param openRoundsEndMs the watermark at which a stage has an open round, or null if all are closed */
+    /** {@code openRoundsEndMs} is the watermark at which a stage has an open round, or null if all are closed. */
     public static String describeOperatorStop(
             Job job, JobState state, boolean reached, @Nullable Long openRoundsEndMs) {
         String reason = state.name().toLowerCase(Locale.ROOT) + " by the operator"

@@ -147,10 +147,12 @@ public final class DiscardedState {
         long watermark = job.findCommittedEpoch().watermark();
         boolean canStartEmpty = JobSwitches.hasStarted(job) && watermark >= update.startMs();
         return update.replaceStages(stage -> {
-            if (!stage.bootstrapping()
-                    || job.definition().findStage(stage.stageId()) != null
-                    || minMissingThroughMs == Watermarks.MIN
-                    || mayHavePendingRows(stage.outputTopicId())) {
+            if (!stage.bootstrapping() || job.definition().findStage(stage.stageId()) != null) {
+                return stage;
+            } else if (findDelayedStart(update, stage) != null) {
+                requireReportedInput();
+            }
+            if (minMissingThroughMs == Watermarks.MIN || mayHavePendingRows(stage.outputTopicId())) {
                 return stage;
             }
             long completeFromMs = update.findCompleteFromMs(stage, minMissingThroughMs);

@@ -88,7 +88,9 @@ public abstract sealed class PartitionCursor permits PartitionReader, RangeReade
     private int advanceClock(List<LogEvent> events, int firstEventIndex, long clockMs, long readClockMs) {
         int eventIndex = firstEventIndex;
         for (; eventIndex < events.size() && events.get(eventIndex).timeMs() <= clockMs; eventIndex++) {
-            state.watermark.observeLogEvent(events.get(eventIndex));
+            if (!state.isFinished()) {
+                state.watermark.observeLogEvent(events.get(eventIndex));
+            }
         }
         state.clockMs = Math.max(state.clockMs, clockMs);
         state.watermark.advanceClocks(state.clockMs, readClockMs);

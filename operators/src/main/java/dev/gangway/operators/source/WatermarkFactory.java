@@ -20,7 +20,7 @@ public final class WatermarkFactory {
         return switch (source.mode()) {
             case LIVE -> followsTimestamps ? new AppendTimeWatermark() : new ResettingWatermark(source);
             case BRIDGED -> followsTimestamps ? new AppendTimeWatermark() : new BridgedWatermark(source);
-            case BACKFILL -> new BackfillWatermark(source.decoding().rules());
+            case BACKFILL -> new BackfillWatermark(source);
         };
     }
 }

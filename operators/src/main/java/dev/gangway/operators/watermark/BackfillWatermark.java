@@ -3,8 +3,9 @@ package dev.gangway.operators.watermark;
 import dev.gangway.operators.format.bytes.ByteReader;
 import dev.gangway.operators.format.bytes.ByteWriter;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
-import dev.gangway.protocol.job.DecodingRules;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.ProgressHeader;
 
 /**
@@ -24,8 +25,14 @@ public final class BackfillWatermark implements PartitionWatermark {
     /** See {@link SourceCheckpoint#readBridgeProgressMs}. */
     private long bridgeProgressMs = ProgressHeader.NONE;
 
-    public BackfillWatermark(DecodingRules rules) {
-        recordsProgress = rules.version8FromMs() != null;
+    /** See {@link SourceCheckpoint#readLastAppendMs}. */
+    private long lastAppendMs = Watermarks.MIN;
+
+    private final BacklogBound backlog;
+
+    public BackfillWatermark(JobSpec.Source source) {
+        recordsProgress = source.decoding().rules().version8FromMs() != null;
+        backlog = new BacklogBound(source);
     }
 
     @Override
@@ -36,28 +43,38 @@ public final class BackfillWatermark implements PartitionWatermark {
     @Override
     public void observeBatch(BatchSummary batch) {
         watermark += BATCH_ADVANCE_MS;
-        bridgeProgressMs = recordsProgress ? batch.getBridgeProgressMs() : ProgressHeader.NONE;
+        bridgeProgressMs = batch.getBridgeProgressMs();
+        lastAppendMs = batch.getAppendTimeMs();
+        backlog.observeBatch(batch);
+    }
+
+    @Override
+    public void observeLogEvent(LogEvent event) {
+        backlog.observeLogEvent(event);
     }
 
     @Override
     public int getStateVersion() {
-        return bridgeProgressMs == ProgressHeader.NONE
-                ? PartitionWatermark.super.getStateVersion()
-                : SourceCheckpoint.BRIDGED_BACKFILL_VERSION;
+        return recordsProgress ? SourceCheckpoint.BRIDGED_BACKFILL_VERSION : PartitionWatermark.super.getStateVersion();
     }
 
     @Override
     public void writeState(ByteWriter output) {
         output.writeZigzag(watermark);
-        if (bridgeProgressMs != ProgressHeader.NONE) {
+        if (recordsProgress) {
             output.writeZigzag(bridgeProgressMs);
+            output.writeZigzag(lastAppendMs);
+            backlog.writeState(output);
         }
     }
 
     @Override
     public void readState(ByteReader input, int stateVersion) {
         watermark = input.readZigzag();
-        bridgeProgressMs =
-                stateVersion == SourceCheckpoint.BRIDGED_BACKFILL_VERSION ? input.readZigzag() : ProgressHeader.NONE;
+        if (stateVersion == SourceCheckpoint.BRIDGED_BACKFILL_VERSION) {
+            bridgeProgressMs = input.readZigzag();
+            lastAppendMs = input.readZigzag();
+            backlog.readState(input);
+        }
     }
 }

@@ -205,7 +205,7 @@ public final class ResettingWatermark implements PartitionWatermark {
      * A shard without batches and jobs stores no clock, so a short delay would hold from its previous entry and prevent all resets
      * in between. A report that names no other fault is of a leader that has accepted batches until that delay.
      */
-    private static LogEvent shortenIdleGap(LogEvent event, FaultReport report) {
+    static LogEvent shortenIdleGap(LogEvent event, FaultReport report) {
         long sinceMs = event.timeMs() - report.delayMs() - MAX_REPORT_DELAY_MS;
         boolean isIdleGap = sinceMs > event.sinceMs()
                 && report.delayMs() < FaultReport.MAX_DELAY_MS

@@ -25,7 +25,7 @@ public record SourceCheckpoint(int partition, long offset, byte[] state) {
     /** The first version of the state that has a backfill's highest event time. */
     private static final int FIRST_MAX_EVENT_TIME_VERSION = 6;
 
-    /** The version of a backfill's state that ends with a bridge's progress. It needs cluster version 8. */
+    /** The version of a backfill's state that ends with a bridge's progress, the last append time and the start of a hold. It needs cluster version 8. */
     public static final int BRIDGED_BACKFILL_VERSION = 9;
 
     public boolean hasLegacyVersion() {
@@ -57,6 +57,16 @@ public record SourceCheckpoint(int partition, long offset, byte[] state) {
     /** The progress that the last batch of a backfill has stated, or {@link ProgressHeader#NONE}. */
     public long readBridgeProgressMs() {
         return state[0] == BRIDGED_BACKFILL_VERSION ? readFieldAfterClock(2) : ProgressHeader.NONE;
+    }
+
+    /** The append time of the last batch of a backfill; {@link Watermarks#MIN} without one, or in an earlier version. */
+    public long readLastAppendMs() {
+        return state[0] == BRIDGED_BACKFILL_VERSION ? readFieldAfterClock(3) : Watermarks.MIN;
+    }
+
+    /** The lowest time at which a long fault or its backlog may have held a live watermark after that batch, or {@link Watermarks#MAX}. */
+    public long readHoldStartMs() {
+        return state[0] == BRIDGED_BACKFILL_VERSION ? readFieldAfterClock(4) : Watermarks.MAX;
     }
 
     private long readFieldAfterClock(int distance) {
