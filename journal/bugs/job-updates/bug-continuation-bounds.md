@@ -15,6 +15,9 @@
 **Fix of the first case, at cluster version 8.** The backfill's checkpoints bound the hold (`BacklogBound`): they have the start of a fault of over 1 s, and follow the event times of its backlog.
 A fault may also have begun after the last batch, so the ordinary bound counts from that batch instead of the submission.
 
+**A second cause,** found by the new case that is submitted 40 s into the backlog: 6,380 records expired although the bound was right. The continued job reads the backfill's input without late records,
+so its [reset candidate](../../decisions/watermark-resets.md) saw no backlog, and replaced the state that held for it. Each state now classifies those batches by its own watermark.
+
 | rejected | why |
 |---|---|
 | run a `LiveWatermark` in the backfill | exact, but its state has 120 bytes for each producer, and every deferred range keeps a checkpoint |

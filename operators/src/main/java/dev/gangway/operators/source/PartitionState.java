@@ -118,7 +118,9 @@ final class PartitionState {
 
     /** Precedes the records of the batch at {@code baseOffset}. */
     void startBatch(BatchSummary batch, long baseOffset) {
-        if (!isBackfilled(baseOffset)) {
+        if (isBackfilled(baseOffset)) {
+            watermark.startBackfilledBatch(batch);
+        } else {
             watermark.startBatch(batch, minWatermark);
         }
     }

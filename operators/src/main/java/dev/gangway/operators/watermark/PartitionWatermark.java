@@ -53,6 +53,9 @@ public interface PartitionWatermark {
     /** Precedes the records of {@code batch}, which are classified by a watermark of at least {@code minWatermark}. */
     default void startBatch(BatchSummary batch, long minWatermark) {}
 
+    /** Replaces {@link #startBatch} for a batch that a continued backfill had read. None of its records is classified as late. */
+    default void startBackfilledBatch(BatchSummary batch) {}
+
     default void observeBatch(BatchSummary batch) {}
 
     default void observeLogEvent(LogEvent event) {}

@@ -163,6 +163,15 @@ public final class ResettingWatermark implements PartitionWatermark {
         }
     }
 
+    /** A candidate must find a backlog's records late as in a live job. Otherwise a reset would end the backlog's hold. */
+    @Override
+    public void startBackfilledBatch(BatchSummary batch) {
+        if (candidate != null) {
+            batch.addMirror(activeSummary, active.getWatermark());
+            batch.addMirror(candidateSummary, candidate.getWatermark().getWatermark());
+        }
+    }
+
     private void addMirror(BatchSummary batch, BatchSummary mirror, LiveWatermark state, long minWatermark) {
         if (state.getWatermark() != watermark) {
             batch.addMirror(mirror, Math.max(minWatermark, state.getWatermark()));
