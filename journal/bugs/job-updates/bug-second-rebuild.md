@@ -1,4 +1,4 @@
-# second-rebuild: a job that 0.6.0 rebuilt gets no `Coverage` line at its next rebuild (open)
+# second-rebuild: a job that 0.6.0 rebuilt gets no `Coverage` line at its next rebuild (open before the finalization)
 
 Found by reading the code, while [reset points](../../decisions/watermark-resets.md#input-from-before-the-finalization) were designed.
 
@@ -7,6 +7,7 @@ classify records differently from its earlier rows. No line says so. An added st
 
 **Cause.** The second rebuild overwrites `startMs`, the only record of the unchecked start, before its readers find the read-back ambiguous.
 
-**What a fix needs.** A stored mark that outlives the rebuild. The metadata can get no field before cluster version 8, when most such rebuilds happen. Not attempted.
+**Fix, at cluster version 8.** The second rebuild stores `formerRowsMayDiffer` if its own read-back has no reset points either (`InputRange.recordUncheckedRebuild`). The line is needless if that read-back reaches the beginning of the input.
+Before that version the metadata can get no such field.
 
-**Test.** An expected failure in `ReadBackTest.readerOfAllInputSaysThatItMayDifferFromAnUncheckedRebuild`.
+**Test.** `ReadBackTest.readerOfAllInputSaysThatItMayDifferFromAnUncheckedRebuild`, with an expected failure before the finalization.

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read-back gives each record the effective time that it has in a job that ran all along, whatever the producer did before. */
@@ -253,8 +254,9 @@ class ReadBackTest {
 
     /** The first rebuild begins at offset 0, where no reader checks its watermark. So it stores what one by release 0.6.0 does. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void readerOfAllInputSaysThatItMayDifferFromAnUncheckedRebuild(boolean losesState) throws Exception {
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void readerOfAllInputSaysThatItMayDifferFromAnUncheckedRebuild(boolean losesState, boolean isFinalized)
+            throws Exception {
         fixture = new CountingFixture(RecoveryFixture.createBeforeFinalization(1, 1));
         fixture.submitJob(createJob("job", EARLIEST, CARDS));
         fixture.startTraffic();
@@ -262,6 +264,10 @@ class ReadBackTest {
         fixture.loseChangelogs("cards");
         fixture.base.runForSeconds(100);
         assertThat(saysThatRowsMayDiffer("job")).isFalse();
+        if (isFinalized) {
+            fixture.base.finalizeUpgrade();
+            fixture.base.runForSeconds(2);
+        }
         if (losesState) {
             fixture.loseChangelogs("cards");
         } else {
@@ -271,7 +277,7 @@ class ReadBackTest {
 
         KnownIssue.Check check = () ->
                 assertThat(saysThatRowsMayDiffer("job")).as("rows may differ").isTrue();
-        if (losesState) {
+        if (losesState && !isFinalized) {
             KnownIssue.expectFailure("second-rebuild", "rows may differ", check);
         } else {
             check.assertPromise();

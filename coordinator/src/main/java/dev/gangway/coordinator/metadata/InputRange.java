@@ -94,6 +94,19 @@ public record InputRange(Job job, long missingThroughMs, Cause cause) {
                 && lacksResetPoints(definition, definition.startMs());
     }
 
+    /**
+     * Returns {@code restarted}, a new start of {@code job}, with {@link JobDefinition#formerRowsMayDiffer} if neither that start nor the
+     * previous rebuild has reset points. The job will then read all input, and the new start overwrites the only record of that rebuild.
+     */
+    public static JobDefinition recordUncheckedRebuild(Metadata metadata, Job job, JobDefinition restarted) {
+        boolean mayDiffer = metadata.getClusterVersion() >= VersionRange.VERSION_8
+                && job.definition().rebuilt()
+                && !job.checksStart()
+                && mayDifferFromAllInput(job)
+                && lacksResetPoints(restarted, restarted.startMs());
+        return mayDiffer ? restarted.replaceFormerRowsMayDiffer(true) : restarted;
+    }
+
     private static boolean lacksResetPoints(JobDefinition definition, long startMs) {
         JobSpec.Source source = definition.spec().source();
         return startMs != Watermarks.MIN

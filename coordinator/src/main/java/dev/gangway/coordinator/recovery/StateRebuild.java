@@ -61,8 +61,10 @@ public final class StateRebuild {
                         recordsRows ? FormerStages.recordBootstrappedRows(definition, bootstraps) : definition)
                 .restartAt(startMs, changelogIds)
                 .limitCorrections(missingThroughMs);
+        JobDefinition restarted =
+                InputRange.recordUncheckedRebuild(transaction.getMetadata(), job, restart.apply(job.definition()));
         transaction.addChange(new Change.DiscardCommit(job.id()));
-        transaction.addChange(new Change.DefineJob(job.id(), restart.apply(job.definition()), job.submittedAtMs()));
+        transaction.addChange(new Change.DefineJob(job.id(), restarted, job.submittedAtMs()));
         transaction.addChange(new Change.FenceJob(
                 job.id(), pending == null ? null : pending.replaceDefinition(restart.apply(pending.definition()))));
         JobTransitions.restartWithoutState(transaction, job, "computing lost state again from the input");
