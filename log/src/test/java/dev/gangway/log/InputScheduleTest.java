@@ -32,6 +32,10 @@ class InputScheduleTest {
     private final List<LogEvent> events = new ArrayList<>();
     private long lingerMs = 5;
     private long holdMs;
+
+    /** Whether the producer sends all records that have waited for its limit in one request, as the Java client does. */
+    private boolean mergesQueuedRecords;
+
     private long lastSendMs;
     private long offset;
     private long clockMs;
@@ -91,7 +95,7 @@ class InputScheduleTest {
 
     private void produceForMs(long durationMs) {
         for (long endMs = getTimeMs() + durationMs; getTimeMs() < endMs; cluster.runForMs(1)) {
-            if (getTimeMs() >= lastSendMs + lingerMs) {
+            if (getTimeMs() >= lastSendMs + lingerMs && !(mergesQueuedRecords && producer.isAtLimit())) {
                 lastSendMs = getTimeMs();
                 producer.sendRequests(1, 0, 1);
             }
@@ -168,6 +172,50 @@ class InputScheduleTest {
         produceForMs(2_000);
 
         assertThat(fetchDelaysMs).hasSizeGreaterThan(98).allMatch(delayMs -> delayMs <= 3 * latencyMs + marginMs);
+    }
+
+    /** A record waits in its client for one commit, and then for its own. A read of it waits for no third one. */
+    @ParameterizedTest
+    @ValueSource(longs = {30, 60, 100, 200})
+    void readWaitsForTwoSlowSyncs(long syncMs) {
+        startTrafficOnLargeSegments();
+        setSyncMs(syncMs);
+        produceForMs(1_000);
+        fetchDelaysMs.clear();
+        produceForMs(3_000);
+
+        System.out.println("RES " + syncMs + " " + fetchDelaysMs.stream().mapToLong(x -> x).summaryStatistics());
+        assertThat(fetchDelaysMs).hasSizeGreaterThan(120).allMatch(delayMs -> delayMs <= 2 * syncMs + 30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {40, 250, 500})
+    void readWaitsForOneStallOfTheDisks(long stallMs) {
+        startTrafficOnLargeSegments();
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).getDisk().setHung(true));
+        produceForMs(stallMs);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).getDisk().setHung(false));
+        produceForMs(40);
+
+        System.out.println("RES stall " + stallMs + " " + fetchDelaysMs);
+        assertThat(fetchDelaysMs).hasSizeGreaterThanOrEqualTo((int) (stallMs / BARRIER_INTERVAL_MS));
+        fetchDelaysMs.clear();
+        produceForMs(500);
+        assertThat(fetchDelaysMs).allMatch(delayMs -> delayMs < BARRIER_INTERVAL_MS);
+    }
+
+    private void startTrafficOnLargeSegments() {
+        cluster = new LogCluster(3, 3, config -> config.withSegmentBytes(16 << 20));
+        producer = new LimitedProducer(cluster);
+        mergesQueuedRecords = true;
+        holdMs = 20;
+        startTraffic();
+    }
+
+    /** A simulated sync takes ten times the latency. */
+    private void setSyncMs(long syncMs) {
+        Duration latency = Duration.ofMillis(syncMs).dividedBy(10);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).getDisk().setLatency(latency, latency));
     }
 
     @Test

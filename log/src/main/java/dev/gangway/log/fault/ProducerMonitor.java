@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A producer <em>covers</em> the shard while it has appended to every partition within {@code LONG_GAP_MS}. It is
  * <em>irregular</em> if it keeps appending without covering the shard for long enough that every reader knows it.
+ * After a slow commit that has blocked it, covering the shard once is enough for a producer that was regular.
  * A producer that starts after the others counts as irregular too: the next one may start during a fault, unknown to every reader.
  *
  * <p>A <em>run</em> is a producer's appends to one partition without a gap above {@code LONG_GAP_MS}. A sticky partitioner ends
@@ -78,6 +79,11 @@ public final class ProducerMonitor {
 
     private long lastStartMs;
 
+    /** The oldest append time and the end of the latest slow commit. */
+    private long stallStartMs;
+
+    private long stallEndMs;
+
     /** The producers that get a {@code PRODUCER_RESUMED} event, and then those that get a {@code PRODUCER_PAUSED} one. */
     public record Transitions(List<Long> resumedProducerIds, List<Long> pausedProducerIds) {
         static final Transitions NONE = new Transitions(List.of(), List.of());
@@ -117,6 +123,9 @@ public final class ProducerMonitor {
         Producer nextOnConnection;
 
         boolean continuous;
+        boolean hasBeenRegular;
+        /** Whether it was regular before its last pause, and a slow commit explains that pause. */
+        boolean wasBlocked;
         /** The appends at distinct times since the last pause. */
         long appendCount;
 
@@ -130,11 +139,12 @@ public final class ProducerMonitor {
             return PRODUCER_BYTES + runs.getSlotBytes();
         }
 
-        /** Follows {@link PartitionRuns#extendRun}, and returns whether the producer covers the shard. */
-        boolean recordAppend(long previousPartitionAppendMs, long timeMs) {
+        /** Follows {@link PartitionRuns#extendRun}, and returns whether the producer covers the shard, or did until it was blocked. */
+        boolean recordAppend(long previousPartitionAppendMs, boolean followsStall, long timeMs) {
             appendCount += timeMs > lastAppendMs ? 1 : 0;
             if (timeMs - lastAppendMs > PAUSE_MS) {
                 appendCount = 1;
+                wasBlocked = followsStall && hasBeenRegular && coveringSinceMs != NEVER && timeMs <= irregularAfterMs;
                 resumeMs = timeMs;
                 longPauseEndMs = lastAppendMs > 0 && timeMs - lastAppendMs > LONG_PAUSE_MS ? timeMs : longPauseEndMs;
                 pauseLimiter.recordOccurrence(timeMs);
@@ -148,13 +158,15 @@ public final class ProducerMonitor {
             lastAppendMs = timeMs;
             boolean covering = checkAllPartitions(timeMs);
             coveringSinceMs = covering ? Math.min(coveringSinceMs, timeMs) : NEVER;
-            if (covering && timeMs - coveringSinceMs >= LONG_GAP_MS) {
+            boolean sendsBacklog = wasBlocked && timeMs - resumeMs <= REGULAR_GAP_MS;
+            if (covering && (sendsBacklog || timeMs - coveringSinceMs >= LONG_GAP_MS)) {
+                hasBeenRegular = true;
                 irregularAfterMs = NEVER;
                 irregularSinceMs = timeMs - coveringSinceMs >= KNOWN_PRODUCER_GRACE_MS ? NEVER : irregularSinceMs;
             } else if (irregularAfterMs == NEVER) {
                 irregularAfterMs = timeMs + KNOWN_PRODUCER_GRACE_MS;
             }
-            return covering;
+            return covering || sendsBacklog;
         }
 
         /** A steady producer looks irregular while the log delays it, so a short irregularity is soon forgotten. */
@@ -224,7 +236,8 @@ public final class ProducerMonitor {
         sizeBytes -= producer.getSizeBytes();
         boolean dedicated = producer.runs.extendRun(partition - firstPartition, batchBytes, timeMs);
         sizeBytes += producer.getSizeBytes();
-        boolean covering = producer.recordAppend(previousPartitionAppendMs, timeMs);
+        boolean followsStall = producer.lastAppendMs >= stallStartMs && timeMs - stallEndMs <= REGULAR_GAP_MS;
+        boolean covering = producer.recordAppend(previousPartitionAppendMs, followsStall, timeMs);
         silences.recordAppend(
                 producerId, !covering && !dedicated && producer.appendCount >= FREQUENT_APPEND_COUNT, timeMs);
         if (!covering && timeMs > producer.irregularAfterMs) {
@@ -244,6 +257,14 @@ public final class ProducerMonitor {
                 | (covering || dedicated ? RecordBatches.ALL_PARTITIONS_FLAG : 0)
                 | (producer.isBusy(timeMs) ? RecordBatches.BUSY_PRODUCER_FLAG : 0)
                 | (continuous && producer.continuous ? RecordBatches.CONTINUOUS_PRODUCER_FLAG : 0);
+    }
+
+    /** The entry with {@code appendTimeMs} has committed at {@code timeMs}. */
+    public void recordCommit(long appendTimeMs, long timeMs) {
+        if (timeMs - appendTimeMs > REGULAR_GAP_MS && timeMs - stallEndMs > REGULAR_GAP_MS) {
+            stallStartMs = appendTimeMs;
+            stallEndMs = timeMs;
+        }
     }
 
     /** Whether {@link #recordAppend} would take more memory. */

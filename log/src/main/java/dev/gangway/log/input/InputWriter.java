@@ -75,7 +75,13 @@ public final class InputWriter {
         readClock = new ReadClock(node.getLoop(), leader, services.faults(), producers, topicId, readClockListener);
         readTimer = new ReadTimer(node.getLoop(), clock::getTimeMs, this::advanceClockTo);
         cadence = new InputCadence(node.getNanoTime());
-        leader.setFlushListener(() -> cadence.recordFlush(node.getNanoTime()));
+        SlowSyncGate gate = new SlowSyncGate(node.getLoop(), leader, services.faults().getReadBarrier());
+        leader.setFlushDeferral(gate::deferFlush);
+        leader.setFlushListener(() -> {
+            cadence.recordFlush(node.getNanoTime());
+            readClock.recordFlush();
+            gate.recordFlush();
+        });
         clientQueues = services.faults().getClientQueues();
         long clockAgeMs = state.getClockMs() == 0
                 ? -1
@@ -194,8 +200,11 @@ public final class InputWriter {
         // Even without a batch, the entry carries the time that advanceClock has accounted for.
         leader.appendEntry(entry, timeMs, clientQueues.hasLimitedProducer(topicId) ? 0 : flushDelayNs);
         // A refusal waits too: a deposed leader lacks the batches that its successor has accepted.
-        leader.awaitCommit(committed -> answers.forEach(
-                answer -> answer.callback.accept(committed ? answer.result : createRefusal(Status.NOT_LEADER))));
+        leader.awaitCommit(committed -> {
+            producers.recordCommit(timeMs, clock.getTimeMs());
+            answers.forEach(
+                    answer -> answer.callback.accept(committed ? answer.result : createRefusal(Status.NOT_LEADER)));
+        });
     }
 
     private void recordSequence(

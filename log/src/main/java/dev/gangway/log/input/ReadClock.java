@@ -71,6 +71,11 @@ public final class ReadClock {
         return committedMs;
     }
 
+    /** Lets the commit of a flush that begins now prove the current value. */
+    void recordFlush() {
+        advanceAtCommit(updateTimeMs(leader.getStore().getState().getClockMs()));
+    }
+
     /** Flushes the shard with the read clock that is known now, and again once that has reached the shard's current clock. */
     void requestAdvance() {
         long clockMs = leader.getStore().getState().getClockMs();
@@ -117,9 +122,13 @@ public final class ReadClock {
 
     private void publishTime(long clockMs) {
         timeMs = Math.max(timeMs, clockMs);
-        leader.awaitCommit(committed -> committedMs = committed ? Math.max(committedMs, clockMs) : committedMs);
+        advanceAtCommit(clockMs);
         if (committedMs >= clockMs) {
             commitListener.run();
         }
+    }
+
+    private void advanceAtCommit(long clockMs) {
+        leader.awaitCommit(committed -> committedMs = committed ? Math.max(committedMs, clockMs) : committedMs);
     }
 }

@@ -18,7 +18,9 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +88,12 @@ public final class Leader {
     private final MemoryLimits memoryLimits;
     private final ByteBudget.Account unsyncedAccount;
     private Runnable flushListener = () -> {};
+    private BooleanSupplier flushDeferral = () -> false;
+
+    /** When the oldest deferred flush was due. */
+    private OptionalLong flushDueNs = OptionalLong.empty();
+
+    private long lastSyncNs;
     private Phase phase = Phase.FENCING;
     private @Nullable LogAdoption adoption;
     private @Nullable RecoveryWait loss;
@@ -105,7 +113,7 @@ public final class Leader {
         this.store = store;
         this.term = term;
         createdNs = node.getNanoTime();
-        flushes = new FlushScheduler(node.getLoop(), this::flushEntries);
+        flushes = new FlushScheduler(node.getLoop(), this::flushUnlessDeferred);
         ownLag = new LagTracker(createdNs);
         memoryLimits = new MemoryLimits(store.getMemory(), node::getNanoTime);
         unsyncedAccount = node.getBudgets().getUnsyncedEntries().openAccount();
@@ -161,6 +169,7 @@ public final class Leader {
     }
 
     void handleSync() {
+        lastSyncNs = node.getNanoTime();
         unsyncedAccount.setHeldBytes(store.getLog().getUnsyncedBytes());
         if (adoption != null) {
             adoption.continueCopy();
@@ -289,10 +298,18 @@ public final class Leader {
         Entries.sealEntry(entry, store.getLog().getEndPosition(), term, clockMs);
         store.appendEntries(entry);
         unsyncedAccount.setHeldBytes(store.getLog().getUnsyncedBytes());
-        long unflushedBytes = store.getLog().getEndPosition() - store.getLog().getFlushedPosition();
-        // A full chunk gains nothing from waiting, and a backlog's writers wait for its commit.
-        flushes.scheduleFlush(unflushedBytes >= FollowerLink.CHUNK_BYTES ? 0 : maxFlushDelayNs);
+        flushes.scheduleFlush(hasUnflushedChunk() ? 0 : maxFlushDelayNs);
         return store.getLog().getEndPosition();
+    }
+
+    /** A full chunk gains nothing from waiting, and a backlog's writers wait for its commit. */
+    public boolean hasUnflushedChunk() {
+        return store.getLog().getEndPosition() - store.getLog().getFlushedPosition() >= FollowerLink.CHUNK_BYTES;
+    }
+
+    /** When this replica's latest sync ended. */
+    public long getLastSyncNs() {
+        return lastSyncNs;
     }
 
     /** Flushes the entries that were appended so far, after the current task. */
@@ -307,6 +324,20 @@ public final class Leader {
         flushListener = listener;
     }
 
+    /** A flush that is due is omitted if {@code deferral} returns true, until the next append or {@link #requestFlush}. */
+    public void setFlushDeferral(BooleanSupplier deferral) {
+        flushDeferral = deferral;
+    }
+
+    private void flushUnlessDeferred() {
+        if (!flushDeferral.getAsBoolean()) {
+            flushEntries();
+        } else if (flushDueNs.isEmpty()
+                && store.getLog().getFlushedPosition() < store.getLog().getEndPosition()) {
+            flushDueNs = OptionalLong.of(node.getNanoTime());
+        }
+    }
+
     void flushEntries() {
         if (phase == Phase.CLOSED) {
             return;
@@ -316,13 +347,15 @@ public final class Leader {
         event.shardId = getShard().id();
         event.kind = getShard().kind().name();
         event.byteCount = store.getLog().getEndPosition() - store.getLog().getFlushedPosition();
-        long earliestStartNs = node.getNanoTime() - MAX_BLOCKING_WAIT_NS;
+        // A deferral counts as a stall.
+        long earliestStartNs = flushDueNs.orElse(node.getNanoTime()) - MAX_BLOCKING_WAIT_NS;
+        flushDueNs = OptionalLong.empty();
         for (Iterator<CommitWaiter> newestFirst = waiters.descendingIterator(); newestFirst.hasNext(); ) {
             CommitWaiter waiter = newestFirst.next();
             if (waiter.position <= store.getLog().getFlushedPosition()) {
                 break;
             }
-            event.oldestEntryWaitUs = (earliestStartNs + MAX_BLOCKING_WAIT_NS - waiter.sinceNs) / 1_000;
+            event.oldestEntryWaitUs = (node.getNanoTime() - waiter.sinceNs) / 1_000;
             waiter.sinceNs += Math.max(0, earliestStartNs - waiter.sinceNs);
         }
         wakeReplica();

@@ -29,6 +29,26 @@ class ProducerMonitorTest {
         assertThat(monitor.pollIrregularForMs()).isEqualTo(expectedMs);
     }
 
+    /** After {@code regularMs} of frequent requests, the producer sends one every 300 ms, which commits after {@code commitMs}. */
+    @ParameterizedTest
+    @CsvSource({"1000, 298, 2, false", "1000, 5, 2, true", "1000, 100, 2, true", "1000, 298, 1, true", "0, 298, 2, true"})
+    void producerStaysRegularWhileSlowCommitsBlockIt(
+            long regularMs, long commitMs, int partitionCount, boolean expectedIrregular) {
+        ProducerMonitor monitor =
+                new ProducerMonitor(new TopicInfo(1, "input", TopicKind.INPUT, 2, List.of(1), 0, 0), 1);
+        List<Integer> flags = new ArrayList<>();
+        for (long elapsedMs = 0; elapsedMs < 20_000; elapsedMs += elapsedMs < regularMs ? 10 : 300) {
+            long timeMs = START_MS + elapsedMs;
+            for (int partition = 0; partition < (elapsedMs < regularMs ? 2 : partitionCount); partition++) {
+                flags.add(monitor.recordAppend(7, 1, 1, partition, 100, timeMs) & RecordBatches.ALL_PARTITIONS_FLAG);
+            }
+            monitor.recordCommit(timeMs, timeMs + (elapsedMs < regularMs ? 1 : commitMs));
+        }
+
+        assertThat(monitor.pollIrregularForMs() > 0).isEqualTo(expectedIrregular);
+        assertThat(flags.subList(1, flags.size()).contains(0)).isEqualTo(expectedIrregular);
+    }
+
     /** Beside a steady producer, each of the others sends one batch. Sequence -1 is that of a producer without an id. */
     @ParameterizedTest
     @CsvSource({

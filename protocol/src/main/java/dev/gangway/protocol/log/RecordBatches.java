@@ -30,7 +30,8 @@ public final class RecordBatches {
     /**
      * An attribute bit that Kafka leaves unused. The leader sets it if the batch's producer has appended to every
      * partition of the shard within the last 200 ms, which a producer with a slow sticky partitioner has not. It also
-     * sets it if the producer has stayed on this partition for far longer than such a partitioner does.
+     * sets it if the producer has stayed on this partition for far longer than such a partitioner does,
+     * or had appended to every partition until a slow commit blocked it.
      */
     public static final int ALL_PARTITIONS_FLAG = 0x4000;
 
