@@ -184,7 +184,6 @@ class InputScheduleTest {
         fetchDelaysMs.clear();
         produceForMs(3_000);
 
-        System.out.println("RES " + syncMs + " " + fetchDelaysMs.stream().mapToLong(x -> x).summaryStatistics());
         assertThat(fetchDelaysMs).hasSizeGreaterThan(120).allMatch(delayMs -> delayMs <= 2 * syncMs + 30);
     }
 
@@ -197,7 +196,6 @@ class InputScheduleTest {
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).getDisk().setHung(false));
         produceForMs(40);
 
-        System.out.println("RES stall " + stallMs + " " + fetchDelaysMs);
         assertThat(fetchDelaysMs).hasSizeGreaterThanOrEqualTo((int) (stallMs / BARRIER_INTERVAL_MS));
         fetchDelaysMs.clear();
         produceForMs(500);
@@ -212,9 +210,9 @@ class InputScheduleTest {
         startTraffic();
     }
 
-    /** A simulated sync takes ten times the latency. */
+    /** A simulated write takes the latency, and its sync ten times that. */
     private void setSyncMs(long syncMs) {
-        Duration latency = Duration.ofMillis(syncMs).dividedBy(10);
+        Duration latency = Duration.ofMillis(syncMs).dividedBy(11);
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).getDisk().setLatency(latency, latency));
     }
 

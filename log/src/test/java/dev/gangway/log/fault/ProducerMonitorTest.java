@@ -31,7 +31,8 @@ class ProducerMonitorTest {
 
     /** After {@code regularMs} of frequent requests, the producer sends one every 300 ms, which commits after {@code commitMs}. */
     @ParameterizedTest
-    @CsvSource({"1000, 298, 2, false", "1000, 5, 2, true", "1000, 100, 2, true", "1000, 298, 1, true", "0, 298, 2, true"})
+    @CsvSource({"1000, 298, 2, false", "1000, 5, 2, true", "1000, 100, 2, true", "1000, 298, 1, true", "0, 298, 2, true"
+    })
     void producerStaysRegularWhileSlowCommitsBlockIt(
             long regularMs, long commitMs, int partitionCount, boolean expectedIrregular) {
         ProducerMonitor monitor =
