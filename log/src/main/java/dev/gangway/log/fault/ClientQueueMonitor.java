@@ -29,7 +29,7 @@ public final class ClientQueueMonitor {
     }
 
     /** The longest time for which a producer of the topic has been unable to send, for lack of any response, or 0. */
-    long findBlockedMs(int topicId) {
+    public long findBlockedMs(int topicId) {
         return findLongestMs((queue, nowNs) -> queue.findBlockedNs(topicId, nowNs));
     }
 

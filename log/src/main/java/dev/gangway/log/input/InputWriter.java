@@ -75,8 +75,7 @@ public final class InputWriter {
         readClock = new ReadClock(node.getLoop(), leader, services.faults(), producers, topicId, readClockListener);
         readTimer = new ReadTimer(node.getLoop(), clock::getTimeMs, this::advanceClockTo);
         cadence = new InputCadence(node.getNanoTime());
-        SlowSyncGate gate =
-                new SlowSyncGate(node.getLoop(), leader, services.faults().getReadBarrier());
+        SlowSyncGate gate = new SlowSyncGate(node.getLoop(), leader, services.faults(), topicId);
         leader.setFlushDeferral(gate::deferFlush);
         leader.setFlushListener(() -> {
             cadence.recordFlush(node.getNanoTime());

@@ -1,5 +1,7 @@
 package dev.gangway.log.input;
 
+import dev.gangway.log.fault.ClientQueueMonitor;
+import dev.gangway.log.fault.FaultDetector;
 import dev.gangway.log.fault.ReadBarrier;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.storage.ShardLog;
@@ -20,13 +22,20 @@ final class SlowSyncGate {
     /** Covers the next request of a producer that waits for each response, which the {@link ReadBarrier} does not await. */
     private static final long MIN_PRODUCER_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    private static final long MAX_PRODUCER_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    /** The {@link ReadBarrier} waits for a producer for less than this after its response. */
+    private static final long MAX_PRODUCER_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(60);
+
+    /** A producer that is still without a response this long after a commit awaits the deferred flush, or another shard. */
+    private static final long MAX_RESPONSE_WAIT_MS = 10;
+
     private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final EventLoop loop;
     private final Leader leader;
     private final ShardLog log;
     private final ReadBarrier barrier;
+    private final ClientQueueMonitor clientQueues;
+    private final int topicId;
 
     /** Oldest first. */
     private final Deque<Flush> uncommittedFlushes = new ArrayDeque<>();
@@ -37,10 +46,12 @@ final class SlowSyncGate {
 
     private record Flush(long endPosition, long startNs) {}
 
-    SlowSyncGate(EventLoop loop, Leader leader, ReadBarrier barrier) {
+    SlowSyncGate(EventLoop loop, Leader leader, FaultDetector faults, int topicId) {
         this.loop = loop;
         this.leader = leader;
-        this.barrier = barrier;
+        this.topicId = topicId;
+        barrier = faults.getReadBarrier();
+        clientQueues = faults.getClientQueues();
         log = leader.getStore().getLog();
     }
 
@@ -82,13 +93,19 @@ final class SlowSyncGate {
         loop.scheduleTask(
                 delayNs,
                 () -> barrier.awaitReads(() -> {
-                    if (barrier.getReadThroughNs() - commitNs < 0 && loop.getNanoTime() - deadlineNs < 0) {
+                    if (expectsRequests(commitNs) && loop.getNanoTime() - deadlineNs < 0) {
                         pollProducers(POLL_INTERVAL_NS, commitNs, deadlineNs);
                     } else {
                         awaitsProducers = false;
                         leader.requestFlush();
                     }
                 }));
+    }
+
+    private boolean expectsRequests(long commitNs) {
+        long elapsedMs = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - commitNs);
+        return barrier.getReadThroughNs() - commitNs < 0
+                && (elapsedMs < MAX_RESPONSE_WAIT_MS || clientQueues.findBlockedMs(topicId) <= elapsedMs);
     }
 
     private void resumeFlush() {
