@@ -76,6 +76,7 @@ The [manual](../README.md) describes the present.
 - [producer-position](decisions/producer-position.md): A producer's position ignores outliers of event time on both sides.
 - [read-clock](decisions/read-clock.md): The watermark does not pass the time up to which the leader has read its sockets.
 - [tail-latency](decisions/tail-latency.md): What the slowest 1% of rows wait for, and what was taken off that path.
+- [slow-syncs](decisions/slow-syncs.md): Why slow syncs reached the rows three times as long, and the flush that waits for blocked producers.
 - [redirect](decisions/redirect.md): Live log nodes redirect clients away from a silent host.
 - [java-timeout-checks](decisions/java-timeout-checks.md): A Java producer waits until it has noticed its request timeout.
 - [evidence-by-node](decisions/evidence-by-node.md): A hold lasts only while a producer can still be waiting for that node.

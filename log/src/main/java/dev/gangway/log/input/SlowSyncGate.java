@@ -19,6 +19,9 @@ final class SlowSyncGate {
     /** With quicker syncs, the wait for the producers would cost about as much as it saves. */
     private static final long SLOW_SYNC_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** A single slow sync gains nothing from the wait, so the first of a series must be slower. */
+    private static final long FIRST_SLOW_SYNC_NS = 2 * SLOW_SYNC_NS;
+
     /** Covers the next request of a producer that waits for each response, which the {@link ReadBarrier} does not await. */
     private static final long MIN_PRODUCER_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -73,7 +76,7 @@ final class SlowSyncGate {
     /** The leader's own sync tells slow disks from a slow network, on which flushes overlap. */
     private boolean isSlow(Flush flush) {
         boolean isSynced = log.getSyncedPosition() >= flush.endPosition;
-        return (isSynced ? leader.getLastSyncNs() : loop.getNanoTime()) - flush.startNs > SLOW_SYNC_NS;
+        return (isSynced ? leader.getLastSyncNs() : loop.getNanoTime()) - flush.startNs > (wasLastSyncSlow ? SLOW_SYNC_NS : FIRST_SLOW_SYNC_NS);
     }
 
     private void recordCommit(boolean committed) {
