@@ -76,7 +76,8 @@ final class SlowSyncGate {
     /** The leader's own sync tells slow disks from a slow network, on which flushes overlap. */
     private boolean isSlow(Flush flush) {
         boolean isSynced = log.getSyncedPosition() >= flush.endPosition;
-        return (isSynced ? leader.getLastSyncNs() : loop.getNanoTime()) - flush.startNs > (wasLastSyncSlow ? SLOW_SYNC_NS : FIRST_SLOW_SYNC_NS);
+        return (isSynced ? leader.getLastSyncNs() : loop.getNanoTime()) - flush.startNs
+                > (wasLastSyncSlow ? SLOW_SYNC_NS : FIRST_SLOW_SYNC_NS);
     }
 
     private void recordCommit(boolean committed) {
