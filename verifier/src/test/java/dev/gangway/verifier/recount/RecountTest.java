@@ -73,11 +73,11 @@ class RecountTest {
                 .getJob()
                 .replaceCorrections(
                         new Corrections(all.outputTopic(), all.maxLateness(), roundMs - 1, closesLastRound));
-        assertThat(Recount.checkRecords(stopped, records).describeMismatches()).isEmpty();
+        assertThat(findViolations(stopped)).isEmpty();
 
         records.remove(index);
 
-        assertThat(Recount.checkRecords(stopped, records).provesMismatch()).isEqualTo(closesLastRound);
+        assertThat(findViolations(stopped)).isEqualTo(closesLastRound ? List.of(Violation.MISSING_ROW) : List.of());
     }
 
     @Test
@@ -312,7 +312,11 @@ class RecountTest {
     }
 
     private List<Violation> findViolations() {
-        return Recount.checkRecords(reference.getJob(), renumberOffsets(records)).mismatches().stream()
+        return findViolations(reference.getJob());
+    }
+
+    private List<Violation> findViolations(Job job) {
+        return Recount.checkRecords(job, renumberOffsets(records)).mismatches().stream()
                 .map(RecountResult.Mismatch::kind)
                 .toList();
     }
