@@ -247,6 +247,7 @@ final class SimulatedConnection implements Connection {
     }
 
     private boolean tryDeliverFrame(byte[] payload) {
+        process.getHost().addReceivedBytes(payload.length);
         ByteBuf frame = Unpooled.wrappedBuffer(payload);
         try {
             Objects.requireNonNull(listener).onFrame(frame);

@@ -27,6 +27,7 @@ public final class SimulatedHost {
     private long bootTimeNs;
     private long powerLossTimeNs;
     private long clockOffsetMs;
+    private long receivedBytes;
 
     /** The main method of a process. It runs again on every restart, and must keep no state between runs. */
     @FunctionalInterface
@@ -53,6 +54,15 @@ public final class SimulatedHost {
     /** For how long the host has had no power; 0 if it has power. */
     public long getDowntimeMs() {
         return poweredOn ? 0 : TimeUnit.NANOSECONDS.toMillis(events.getTimeNs() - powerLossTimeNs);
+    }
+
+    void addReceivedBytes(int byteCount) {
+        receivedBytes += byteCount;
+    }
+
+    /** The size of all frames that the host's processes have received. */
+    public long getReceivedBytes() {
+        return receivedBytes;
     }
 
     public String getName() {

@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One share-nothing data loop of a worker, with the jobs on it. Every method runs on that loop. */
 final class DataLoop {
+    /**
+     * Above this share of the memory limit, the state of a suspended job is freed if the loop has another job. It is below the
+     * shares at which that job would go without standby copies or caches.
+     */
+    private static final double MAX_SUSPENDED_SHARE = 0.5;
+
     private final WorkerConfig config;
     private final int loopIndex;
     private final LoopServices services;
@@ -94,13 +100,15 @@ final class DataLoop {
         }
     }
 
-    void abortAttempt(long jobId, boolean keepState) {
+    void abortAttempt(long jobId, boolean keepState, boolean suspended) {
         JobHost host = hostsByJobId.get(jobId);
         if (host != null) {
             host.close();
             if (!keepState) {
                 hostsByJobId.remove(jobId);
                 host.dropState();
+            } else if (suspended) {
+                host.markSuspended();
             }
         }
     }
@@ -129,6 +137,7 @@ final class DataLoop {
     /** Does the periodic checks, and returns the progress of each running member. */
     List<NodeMessage.MemberProgress> checkMembers(boolean withMetrics) {
         services.log().replaceSilentConnections();
+        evictSuspendedState();
         if (withMetrics || hostsByJobId.size() > 1) {
             memoryGrowth.recordUsage(readOwnedBytes());
         }
@@ -170,6 +179,7 @@ final class DataLoop {
     /** Drops copies first. If owned state alone is too large, a bootstrap or else the job that grew fails and keeps its changelog. */
     private void enforceMemoryLimit() {
         memoryCheckScheduled = false;
+        evictSuspendedState();
         hostsByJobId.values().forEach(host -> host.dropStandbyCopies(this::exceedsStandbyShare));
         if (services.memory().getUsedBytes() <= services.memoryLimitBytes()) {
             return;
@@ -178,6 +188,16 @@ final class DataLoop {
         long usedBytes = services.memory().getUsedBytes();
         if (usedBytes > services.memoryLimitBytes() && !hostsByJobId.isEmpty()) {
             failGrowingJob(usedBytes);
+        }
+    }
+
+    private void evictSuspendedState() {
+        for (JobHost host : hostsByJobId.values()) {
+            if (host.isSuspended()
+                    && services.memory().getUsedBytes() > MAX_SUSPENDED_SHARE * (double) services.memoryLimitBytes()
+                    && !hostsByJobId.values().stream().allMatch(JobHost::isSuspended)) {
+                host.dropCopies();
+            }
         }
     }
 
@@ -201,7 +221,7 @@ final class DataLoop {
                         + (services.memoryLimitBytes() >> 20) + " MiB on " + config.nodeId() + " loop " + loopIndex
                         + share
                         + "; give the workers more memory or the job more parallelism, then resume the job"));
-        abortAttempt(jobId, false);
+        abortAttempt(jobId, false, false);
     }
 
     private Map<Long, Long> readOwnedBytes() {

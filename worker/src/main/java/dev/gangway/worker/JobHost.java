@@ -37,6 +37,7 @@ final class JobHost {
     private boolean stateDamaged;
 
     private boolean closedMemberPermitsLookups;
+    private boolean suspended;
     private @Nullable GroupMember member;
     private @Nullable Standbys standbys;
     private @Nullable Preload preload;
@@ -86,6 +87,7 @@ final class JobHost {
 
     private void activateDeployment(Deployment deployment) {
         dropDamagedState();
+        suspended = false;
         activeDeployment = deployment;
         services =
                 loopServices.replaceLoop(new JobLoop(loopServices.loop(), error -> handleException(deployment, error)));
@@ -203,6 +205,16 @@ final class JobHost {
         closeStandbys();
         closePreload();
         state.releaseReplicas();
+    }
+
+    /** Follows {@link #close}. Until the next attempt, the state only saves a restore. */
+    void markSuspended() {
+        suspended = true;
+        closedMemberPermitsLookups = false;
+    }
+
+    boolean isSuspended() {
+        return suspended;
     }
 
     /** Frees the state, after {@link #close}. */

@@ -171,7 +171,8 @@ public final class Worker implements CoordinatorSession.Listener {
                     .ifPresent(
                             assigned -> runOnMembers(assigned, member -> member.addWriterSchemas(schemas.entries())));
         } else if (message instanceof CoordinatorMessage.Abort abort) {
-            findAttempt(abort.attempt()).ifPresent(assigned -> abortAttempt(assigned, abort.keepState()));
+            findAttempt(abort.attempt())
+                    .ifPresent(assigned -> abortAttempt(assigned, abort.keepState(), abort.suspended()));
         } else if (message instanceof CoordinatorMessage.Preload preload) {
             startPreload(preload);
         } else if (message instanceof CoordinatorMessage.PrepareTakeover takeover) {
@@ -190,7 +191,7 @@ public final class Worker implements CoordinatorSession.Listener {
     private void discardHistory() {
         LOG.warn(
                 "Discarding all state, because the cluster was restored to before topologyVersion={}", topologyVersion);
-        List.copyOf(attemptsByJobId.values()).forEach(assigned -> abortAttempt(assigned, false));
+        List.copyOf(attemptsByJobId.values()).forEach(assigned -> abortAttempt(assigned, false, false));
         dataLoops.forEach(dataLoop -> dataLoop.executeTask(DataLoop::resetTopologyVersion));
         clusterId = null;
         topologyVersion = -1;
@@ -227,13 +228,13 @@ public final class Worker implements CoordinatorSession.Listener {
                 () -> sendReport(new NodeMessage.Prepared(deployment.attempt())));
     }
 
-    private void abortAttempt(AssignedAttempt assigned, boolean keepState) {
+    private void abortAttempt(AssignedAttempt assigned, boolean keepState, boolean suspended) {
         long jobId = assigned.getJobId();
         assigned.getUnsettledReports().clear();
         if (!keepState) {
             attemptsByJobId.remove(jobId);
         }
-        dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.abortAttempt(jobId, keepState)));
+        dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.abortAttempt(jobId, keepState, suspended)));
     }
 
     /** A planned move also waits for the warm-up, so that the group does not wait for this worker's compiler. */

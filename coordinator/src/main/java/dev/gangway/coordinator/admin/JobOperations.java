@@ -409,7 +409,7 @@ final class JobOperations {
             requireFreeSlots(
                     transaction.getMetadata(), job.spec(), SlotAllocator.countMinimumSlots(job.spec()), "at least ");
             JobTransitions.stopJob(transaction, job, JobState.WAITING_FOR_SLOTS, "resumed");
-            scheduler.deployJob(transaction, job.id(), new Scheduler.Trigger(null, "resumed", false));
+            scheduler.resumeJob(transaction, job.id());
         } else {
             StageBootstraps.resumeBootstrap(transaction, job);
         }

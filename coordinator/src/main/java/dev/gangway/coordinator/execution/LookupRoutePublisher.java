@@ -226,6 +226,7 @@ public final class LookupRoutePublisher {
                 unprotectedAttempts.remove(copy.attempt().groupAttempt());
             }
             if (group != null
+                    && copy.needsSlots()
                     && !isOutdated(copy)
                     && !listInexactStageIds(copy).contains(stageId)
                     && !unprotectedAttempts.contains(copy.attempt().groupAttempt())) {

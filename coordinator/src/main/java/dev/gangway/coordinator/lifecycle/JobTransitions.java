@@ -28,10 +28,22 @@ public final class JobTransitions {
 
     /** Begins an attempt with no tasks in each copy. A job that ends also loses its changelogs. */
     public static void stopJob(Transaction transaction, Job job, JobState state, String reason) {
+        stopJob(transaction, job, state, reason, false);
+    }
+
+    /** As {@link #stopJob}, but the workers of a suspended job keep its state for as long as they have the memory. */
+    public static void stopForOperator(Transaction transaction, Job job, JobState state, String reason) {
+        boolean keepsState =
+                state == JobState.SUSPENDED && transaction.getMetadata().getClusterVersion() >= VersionRange.VERSION_8;
+        stopJob(transaction, job, state, reason, keepsState);
+    }
+
+    private static void stopJob(Transaction transaction, Job job, JobState state, String reason, boolean keepsState) {
         transaction
                 .getMetadata()
                 .listCopies(job)
-                .forEach(copy -> transaction.addChange(new Change.BeginAttempt(copy.id(), state, reason, null, null)));
+                .forEach(copy -> transaction.addChange(
+                        new Change.BeginAttempt(copy.id(), state, reason, null, null, keepsState)));
         if (state.hasEnded()) {
             long watermark = transaction.getMetadata().findCompleteWatermark(job);
             if (watermark < job.progress().visibleWatermark()) {
@@ -136,7 +148,7 @@ public final class JobTransitions {
         } else if (isCanceling || (JobSwitches.hasStarted(job) && job.state() != JobState.SUSPENDED)) {
             JobSwitches.beginSwitch(transaction, job, state, "writing its last rows", timeMs);
         } else {
-            stopJob(
+            stopForOperator(
                     transaction,
                     job,
                     state,

@@ -362,13 +362,25 @@ public sealed interface Change {
      *
      * @param group present exactly if {@code state} is RECOVERING
      * @param restart the entry for the job's history, if any
+     * @param keepsState whether the workers of a SUSPENDED job keep its state, so that the job keeps its last group
      */
     record BeginAttempt(
             long jobId,
             JobState state,
             String reason,
             @Nullable TaskGroup group,
-            JobStatus.@Nullable Restart restart) implements Change {
+            JobStatus.@Nullable Restart restart,
+            @Since(VersionRange.VERSION_8) boolean keepsState)
+            implements Change {
+        public BeginAttempt(
+                long jobId,
+                JobState state,
+                String reason,
+                @Nullable TaskGroup group,
+                JobStatus.@Nullable Restart restart) {
+            this(jobId, state, reason, group, restart, false);
+        }
+
         @Override
         public void applyTo(Metadata metadata) {
             Job job = metadata.getJob(jobId);

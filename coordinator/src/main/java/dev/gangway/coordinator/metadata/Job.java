@@ -50,7 +50,8 @@ public record Job(
      * The current attempt. Only that of a job that holds slots has tasks.
      *
      * @param baseCounts the job's totals when the attempt began
-     * @param group the tasks; while the job waits for slots, those of the last attempt that had tasks
+     * @param group the tasks; while the job waits for slots, or is suspended with its state in the workers' memory,
+     *     those of the last attempt that had tasks
      * @param groupAttempt the attempt that {@code group} belongs to
      */
     public record Attempt(
@@ -208,7 +209,7 @@ public record Job(
                 || (change.state() == JobState.RECOVERING) != (change.group() != null)) {
             throw new IllegalStateException("jobId=" + id + " cannot change from " + state() + " to " + change.state());
         }
-        boolean keepsGroup = change.state() == JobState.WAITING_FOR_SLOTS;
+        boolean keepsGroup = change.state() == JobState.WAITING_FOR_SLOTS || change.keepsState();
         Attempt next = new Attempt(
                 number,
                 progress.counts(),

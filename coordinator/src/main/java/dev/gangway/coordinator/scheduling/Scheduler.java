@@ -80,11 +80,32 @@ public final class Scheduler {
 
     /** Adds the next attempt of each copy of a job, and shrinks the later jobs whose slots it takes. */
     public void deployJob(Transaction transaction, long jobId, Trigger trigger) {
+        deployJob(transaction, jobId, trigger, false);
+    }
+
+    /** As {@link #deployJob}, but an uneven placement whose workers still have the state is left to a planned move. */
+    public void resumeJob(Transaction transaction, long jobId) {
+        deployJob(transaction, jobId, new Trigger(null, "resumed", false), true);
+    }
+
+    private void deployJob(Transaction transaction, long jobId, Trigger trigger, boolean prefersLastPlacement) {
         Metadata metadata = transaction.getMetadata();
         Map<Long, Trigger> triggers = new TreeMap<>();
         metadata.listCopies(metadata.getJob(jobId)).forEach(copy -> triggers.put(copy.id(), trigger));
-        buildAttempts(metadata, planSlots(metadata, triggers, GroupPlanner.Goal.BALANCE), triggers)
-                .forEach(transaction::addChange);
+        Map<Long, Optional<TaskGroup>> groups =
+                prefersLastPlacement ? planSlots(metadata, triggers, GroupPlanner.Goal.FAST_RESTORE) : null;
+        if (groups == null || !haveLastPlacements(metadata, groups)) {
+            groups = planSlots(metadata, triggers, GroupPlanner.Goal.BALANCE);
+        }
+        buildAttempts(metadata, groups, triggers).forEach(transaction::addChange);
+    }
+
+    private static boolean haveLastPlacements(Metadata metadata, Map<Long, Optional<TaskGroup>> groups) {
+        return groups.entrySet().stream().allMatch(entry -> {
+            TaskGroup last = metadata.getJob(entry.getKey()).attempt().group();
+            return last != null
+                    && entry.getValue().filter(last::hasSamePlacement).isPresent();
+        });
     }
 
     /** Proposes whatever is due. */

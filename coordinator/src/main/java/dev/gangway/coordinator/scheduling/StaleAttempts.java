@@ -30,15 +30,22 @@ final class StaleAttempts {
             }
             AssignedAttempt assigned = requireNonNull(assignedAttempts.get(attempt));
             Job job = findJob(metadata, attempt, assigned);
-            // The state of a waiting copy gets outdated while the other copy runs.
-            if (job != null && job.state() == JobState.WAITING_FOR_SLOTS && metadata.findActiveCopy(job) == null) {
+            if (job != null
+                    && job.state() == JobState.SUSPENDED
+                    && job.attempt().group() != null) {
+                assignedAttempts.put(attempt, new AssignedAttempt(job.id(), true));
+                session.sendMessage(new CoordinatorMessage.Abort(attempt, true, true));
+            } else if (job != null
+                    && job.state() == JobState.WAITING_FOR_SLOTS
+                    && metadata.findActiveCopy(job) == null) {
+                // The state of a waiting copy gets outdated while the other copy runs.
                 if (!assigned.stopped()) {
                     assignedAttempts.put(attempt, new AssignedAttempt(job.id(), true));
-                    session.sendMessage(new CoordinatorMessage.Abort(attempt, true));
+                    session.sendMessage(new CoordinatorMessage.Abort(attempt, true, false));
                 }
             } else if (job == null || !needsWorker.test(job)) {
                 assignedAttempts.remove(attempt);
-                session.sendMessage(new CoordinatorMessage.Abort(attempt, false));
+                session.sendMessage(new CoordinatorMessage.Abort(attempt, false, false));
             }
         }
     }

@@ -325,7 +325,7 @@ public final class SwitchSupervisor {
             transaction.addChange(
                     new Change.FenceJob(job.id(), pending.replaceStopState(null, clock.getWallClockMs())));
         }
-        JobTransitions.stopJob(
+        JobTransitions.stopForOperator(
                 transaction,
                 transaction.getMetadata().getJob(job.id()),
                 state,
