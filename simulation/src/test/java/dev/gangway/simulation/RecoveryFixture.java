@@ -123,8 +123,12 @@ final class RecoveryFixture {
     }
 
     static RecoveryFixture createBeforeFinalization(int logNodeCount, long seed, int slotsPerWorker) {
+        return createBeforeFinalization(logNodeCount, seed, WORKER_COUNT, slotsPerWorker);
+    }
+
+    static RecoveryFixture createBeforeFinalization(int logNodeCount, long seed, int workerCount, int slotsPerWorker) {
         RecoveryFixture fixture =
-                new RecoveryFixture(new Simulator(seed), logNodeCount, "", WORKER_COUNT, 1, slotsPerWorker);
+                new RecoveryFixture(new Simulator(seed), logNodeCount, "", workerCount, 1, slotsPerWorker);
         FormerRules.beginAtFirstVersion(fixture.cluster.getConsensus());
         fixture.runForSeconds(3);
         fixture.createTopic(TOPIC);

@@ -8,9 +8,11 @@ import java.util.List;
 final class AssignedAttempt {
     private final long jobId;
     private final long attempt;
+    private final long overlapId;
     private final List<NodeMessage> unsettledReports = new ArrayList<>();
 
-    AssignedAttempt(long jobId, long attempt) {
+    AssignedAttempt(long jobId, long attempt, long overlapId) {
+        this.overlapId = overlapId;
         this.jobId = jobId;
         this.attempt = attempt;
     }
@@ -21,6 +23,10 @@ final class AssignedAttempt {
 
     long getAttempt() {
         return attempt;
+    }
+
+    long getOverlapId() {
+        return overlapId;
     }
 
     List<NodeMessage> getUnsettledReports() {

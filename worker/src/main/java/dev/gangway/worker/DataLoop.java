@@ -83,14 +83,29 @@ final class DataLoop {
         services.log().resetTopologyVersion();
     }
 
-    void prepareAttempt(Deployment deployment) {
+    void prepareAttempt(Deployment deployment, long overlapId) {
+        getOrCreateHost(deployment.jobId()).prepareAttempt(deployment, findMemberIndex(deployment), overlapId);
+    }
+
+    void prepareOverlap(Deployment deployment) {
+        getOrCreateHost(deployment.jobId()).prepareOverlap(deployment, findMemberIndex(deployment));
+    }
+
+    void startOverlap(CoordinatorMessage.StartOverlap message) {
+        JobHost host = hostsByJobId.get(message.jobId());
+        if (host != null) {
+            host.startOverlap(message.overlapId());
+        }
+    }
+
+    /** -1 if this loop has no task. */
+    private int findMemberIndex(Deployment deployment) {
         List<Deployment.Member> members = deployment.members();
-        int memberIndex = IntStream.range(0, members.size())
+        return IntStream.range(0, members.size())
                 .filter(index -> members.get(index).workerId().equals(config.nodeId())
                         && members.get(index).loopIndex() == loopIndex)
                 .findFirst()
                 .orElse(-1);
-        getOrCreateHost(deployment.jobId()).prepareAttempt(deployment, memberIndex);
     }
 
     void runOnMember(long jobId, Consumer<GroupMember> action) {

@@ -1,7 +1,10 @@
 package dev.gangway.worker;
 
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.worker.state.CopyIndexer;
 import dev.gangway.worker.state.KeyGroupId;
 import dev.gangway.worker.state.KeyGroupStore;
 import dev.gangway.worker.state.SpillBudget;
@@ -11,6 +14,7 @@ import dev.gangway.worker.task.LoopServices;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +24,22 @@ import org.slf4j.LoggerFactory;
 /** Everything of one job on one data loop: its state, its current member, its standbys and its preload. */
 final class JobHost {
     private static final Logger LOG = LoggerFactory.getLogger(JobHost.class);
+
+    /** Well after the coordinator's timeout. It sends no message when it abandons an overlap, or fails. */
+    private static final long OVERLAP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+    /** {@code deployment} identifies {@code services}, also after the member has become that of an attempt. */
+    private record Overlap(
+            Deployment deployment,
+            LoopServices services,
+            GroupMember member,
+            CopyIndexer indexer,
+            EventLoop.Timer timer) {
+        void cancelTasks() {
+            indexer.close();
+            timer.cancel();
+        }
+    }
 
     private final LoopServices loopServices;
     private final Consumer<NodeMessage.AttemptReport> reports;
@@ -41,6 +61,8 @@ final class JobHost {
     private @Nullable GroupMember member;
     private @Nullable Standbys standbys;
     private @Nullable Preload preload;
+    private @Nullable Overlap overlap;
+    private long activeAttempt;
     private List<KeyGroupId> standbyIds = List.of();
     private Set<KeyGroupId> preloadedIds = Set.of();
 
@@ -78,19 +100,78 @@ final class JobHost {
         }
     }
 
-    /** {@code memberIndex} is -1 if the attempt has no task on this loop. A new attempt ends the preload. */
-    void prepareAttempt(Deployment deployment, int memberIndex) {
+    /**
+     * {@code memberIndex} is -1 if the attempt has no task on this loop. A new attempt ends the preload.
+     *
+     * @param overlapId as in {@link CoordinatorMessage.Prepare}
+     */
+    void prepareAttempt(Deployment deployment, int memberIndex, long overlapId) {
+        Overlap continued = takeOverlap(overlapId);
         close();
         activateDeployment(deployment);
+        if (continued != null) {
+            activeDeployment = continued.deployment();
+            services = continued.services();
+            member = continued.member();
+        } else if (overlapId != 0 && memberIndex >= 0) {
+            reports.accept(new NodeMessage.AttemptFailed(
+                    deployment.attempt(), "its overlap has ended before the planned move", null, false));
+        }
         services.loop().runInline(() -> createMember(deployment, memberIndex));
+    }
+
+    /** {@code memberIndex} is -1 if the planned attempt has no task on this loop. */
+    void prepareOverlap(Deployment deployment, int memberIndex) {
+        closeOverlap();
+        LoopServices nextServices = createServices(deployment);
+        if (memberIndex >= 0) {
+            nextServices.loop().runInline(() -> {
+                GroupMember next = new GroupMember(nextServices, deployment, memberIndex, reports);
+                EventLoop.Timer timer = loopServices.loop().scheduleTask(OVERLAP_TIMEOUT_NS, this::closeOverlap);
+                // An exception in the indexer may damage the state, so it ends the running attempt.
+                CopyIndexer indexer = new CopyIndexer(services.loop(), state, deployment, memberIndex);
+                overlap = new Overlap(deployment, nextServices, next, indexer, timer);
+                next.prepareOverlap();
+            });
+        }
+    }
+
+    void startOverlap(long overlapId) {
+        if (overlap != null && overlap.deployment().attempt() == overlapId) {
+            overlap.services().loop().runInline(overlap.member()::startOverlap);
+        }
+    }
+
+    private @Nullable Overlap takeOverlap(long overlapId) {
+        Overlap taken = overlap;
+        if (taken == null
+                || taken.deployment().attempt() != overlapId
+                || taken.member().isClosed()) {
+            return null;
+        }
+        taken.cancelTasks();
+        overlap = null;
+        return taken;
+    }
+
+    private void closeOverlap() {
+        if (overlap != null) {
+            overlap.cancelTasks();
+            overlap.member().close();
+            overlap = null;
+        }
     }
 
     private void activateDeployment(Deployment deployment) {
         dropDamagedState();
         suspended = false;
         activeDeployment = deployment;
-        services =
-                loopServices.replaceLoop(new JobLoop(loopServices.loop(), error -> handleException(deployment, error)));
+        activeAttempt = deployment.attempt();
+        services = createServices(deployment);
+    }
+
+    private LoopServices createServices(Deployment deployment) {
+        return loopServices.replaceLoop(new JobLoop(loopServices.loop(), error -> handleException(deployment, error)));
     }
 
     /** Ends the attempt. The caller's stack may still use the state, so that is freed later. */
@@ -106,7 +187,9 @@ final class JobHost {
             }
             close();
             loopServices.loop().executeTask(this::dropDamagedState);
-            reports.accept(new NodeMessage.TaskCrashed(deployment.attempt(), error.toString()));
+            reports.accept(new NodeMessage.TaskCrashed(activeAttempt, error.toString()));
+        } else if (overlap != null && deployment == overlap.deployment()) {
+            closeOverlap();
         }
     }
 
@@ -127,7 +210,9 @@ final class JobHost {
                     deployment.attempt());
         }
         List<VersionedKeyGroup> replicas = state.acquireReplicas(deployment, memberIndex, new HashSet<>(standbyIds));
-        if (memberIndex >= 0) {
+        if (member != null) {
+            member.finishOverlap(deployment, replicas);
+        } else if (memberIndex >= 0) {
             member = new GroupMember(services, deployment, memberIndex, replicas, reports);
             member.startReading();
         }
@@ -185,8 +270,9 @@ final class JobHost {
         }
     }
 
-    /** Frees the replicas that no running attempt owns. */
+    /** Frees the replicas that no running attempt owns, and the input of an overlap. */
     void dropCopies() {
+        closeOverlap();
         if (preload != null) {
             preload.abandonPreload();
         }
@@ -204,6 +290,7 @@ final class JobHost {
         }
         closeStandbys();
         closePreload();
+        closeOverlap();
         state.releaseReplicas();
     }
 

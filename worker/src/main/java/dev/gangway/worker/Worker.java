@@ -163,7 +163,11 @@ public final class Worker implements CoordinatorSession.Listener {
             }
             dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.updateTopology(topology)));
         } else if (message instanceof CoordinatorMessage.Prepare prepare) {
-            prepareAttempt(prepare.deployment());
+            prepareAttempt(prepare.deployment(), prepare.overlapId());
+        } else if (message instanceof CoordinatorMessage.PrepareOverlap prepare) {
+            prepareOverlap(prepare.deployment());
+        } else if (message instanceof CoordinatorMessage.StartOverlap start) {
+            dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.startOverlap(start)));
         } else if (message instanceof CoordinatorMessage.Start start) {
             findAttempt(start.attempt()).ifPresent(assigned -> runOnMembers(assigned, GroupMember::start));
         } else if (message instanceof CoordinatorMessage.Schemas schemas) {
@@ -199,10 +203,14 @@ public final class Worker implements CoordinatorSession.Listener {
         incarnation = loop.getRandom().nextLong();
     }
 
-    private void prepareAttempt(Deployment deployment) {
+    private void prepareAttempt(Deployment deployment, long overlapId) {
         AssignedAttempt assigned = attemptsByJobId.get(deployment.jobId());
         if (assigned != null && assigned.getAttempt() >= deployment.attempt()) {
-            if (assigned.getAttempt() == deployment.attempt()) {
+            if (assigned.getAttempt() == deployment.attempt() && assigned.getOverlapId() != overlapId) {
+                // The workers that a new leader prepares have another shuffle.
+                sendReport(new NodeMessage.AttemptFailed(
+                        deployment.attempt(), "the coordinator has changed during a planned move", null, false));
+            } else if (assigned.getAttempt() == deployment.attempt()) {
                 assigned.getUnsettledReports().stream()
                         .filter(NodeMessage.Prepared.class::isInstance)
                         .forEach(session::sendMessage);
@@ -219,13 +227,22 @@ public final class Worker implements CoordinatorSession.Listener {
         } else if (warmUp != null) {
             warmUp.adoptJob(deployment.spec());
         }
-        assignAttempt(deployment);
+        assignAttempt(new AssignedAttempt(deployment.jobId(), deployment.attempt(), overlapId));
         runOnDataLoops(
                 (dataLoop, completion) -> {
-                    dataLoop.prepareAttempt(deployment);
+                    dataLoop.prepareAttempt(deployment, overlapId);
                     completion.run();
                 },
                 () -> sendReport(new NodeMessage.Prepared(deployment.attempt())));
+    }
+
+    /** As for a preload, a worker outside the running attempt holds that attempt, so that an abort frees what it has. */
+    private void prepareOverlap(Deployment deployment) {
+        if (!attemptsByJobId.containsKey(deployment.jobId())) {
+            assignAttempt(
+                    new AssignedAttempt(deployment.jobId(), deployment.base().attempt(), 0));
+        }
+        dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.prepareOverlap(deployment)));
     }
 
     private void abortAttempt(AssignedAttempt assigned, boolean keepState, boolean suspended) {
@@ -242,7 +259,7 @@ public final class Worker implements CoordinatorSession.Listener {
     private void startPreload(CoordinatorMessage.Preload preload) {
         long jobId = preload.deployment().jobId();
         if (!attemptsByJobId.containsKey(jobId)) {
-            assignAttempt(preload.deployment());
+            assignAttempt(new AssignedAttempt(jobId, preload.deployment().attempt(), 0));
         }
         Runnable reply = () -> session.sendMessage(new NodeMessage.Preloaded(jobId, preload.preloadId()));
         SampleWarmUp awaitedWarmUp = preload.keyGroups().isEmpty() ? null : warmUp;
@@ -256,9 +273,9 @@ public final class Worker implements CoordinatorSession.Listener {
                         : () -> awaitedWarmUp.getCompletion().thenRun(() -> loop.executeTask(reply)));
     }
 
-    private void assignAttempt(Deployment deployment) {
+    private void assignAttempt(AssignedAttempt assigned) {
         boolean wasIdle = attemptsByJobId.isEmpty();
-        attemptsByJobId.put(deployment.jobId(), new AssignedAttempt(deployment.jobId(), deployment.attempt()));
+        attemptsByJobId.put(assigned.getJobId(), assigned);
         if (wasIdle) {
             sendHeartbeat();
         }
@@ -267,6 +284,8 @@ public final class Worker implements CoordinatorSession.Listener {
     private void sendReport(NodeMessage.AttemptReport report) {
         if (report instanceof NodeMessage.AttemptFailed failure) {
             LOG.warn("attempt={} failed: {}", failure.attempt(), failure.reason());
+        } else if (report instanceof NodeMessage.OverlapProgress) {
+            session.sendMessage(report);
         }
         findAttempt(report.attempt()).ifPresent(assigned -> {
             assigned.addReport(report);

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.clock;
 
 import dev.gangway.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 
 /**
  * The time and the timers of one leader term. Timers do not run after {@link #stop}.
@@ -40,6 +41,10 @@ public final class LeaderClock {
 
     public long getNanoTime() {
         return loop.getNanoTime();
+    }
+
+    public RandomGenerator getRandom() {
+        return loop.getRandom();
     }
 
     public long getWallClockMs() {

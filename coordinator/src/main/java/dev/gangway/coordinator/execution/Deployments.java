@@ -25,7 +25,31 @@ final class Deployments {
 
     /** A {@code fixedIntervalMs} of 0 lets the size of the group decide. */
     static Deployment buildDeployment(Metadata metadata, Job job, long fixedIntervalMs) {
-        TaskGroup group = requireNonNull(job.findActiveGroup());
+        return buildDeployment(
+                metadata,
+                job,
+                requireNonNull(job.findActiveGroup()),
+                job.attempt().number(),
+                job.findCommittedEpoch(),
+                fixedIntervalMs);
+    }
+
+    /** A checkpoint is also valid for every later watermark. */
+    static Deployment buildOverlap(
+            Metadata metadata, Job job, TaskGroup target, long overlapId, long watermark, long fixedIntervalMs) {
+        Deployment.CommittedEpoch last = job.findCommittedEpoch();
+        var base =
+                new Deployment.CommittedEpoch(last.attempt(), last.epoch(), watermark, last.checkpoints(), List.of());
+        return buildDeployment(metadata, job, target, overlapId, base, fixedIntervalMs);
+    }
+
+    private static Deployment buildDeployment(
+            Metadata metadata,
+            Job job,
+            TaskGroup group,
+            long attempt,
+            Deployment.CommittedEpoch base,
+            long fixedIntervalMs) {
         List<Deployment.Member> members = new ArrayList<>();
         for (TaskGroup.Member member : group.members()) {
             members.add(new Deployment.Member(
@@ -48,7 +72,7 @@ final class Deployments {
         long endWatermark = findEndWatermark(job, fence);
         return new Deployment(
                 job.id(),
-                job.attempt().number(),
+                attempt,
                 spec.replaceDecoding(spec.source()
                         .decoding()
                         .replaceRegistry(metadata.findRegistry(job))
@@ -76,7 +100,7 @@ final class Deployments {
                         definition.parentId() != 0,
                         LatestStart.findSubmissionEndMs(metadata, job),
                         endWatermark != Watermarks.MIN && JobTransitions.closesRounds(metadata, job)),
-                job.findCommittedEpoch());
+                base);
     }
 
     static boolean awaitsUpgrade(Metadata metadata, Job job) {

@@ -100,6 +100,21 @@ final class EpochCommitter {
         return ambiguousRows;
     }
 
+    /** No lower watermark can be requested any more. */
+    long getRequestedWatermark() {
+        return collector.getWatermark();
+    }
+
+    /** Whether the job is neither idle nor behind its input. */
+    boolean hasSteadyInput() {
+        return !idle && !backlog;
+    }
+
+    private long findMaxWatermark() {
+        Overlap overlap = driver.getOverlap();
+        return overlap == null ? Watermarks.MAX : overlap.findMaxWatermark();
+    }
+
     /** When the members last advanced their durable watermark, or had no input to do so. */
     long getLastProgressMs() {
         return lastProgressMs;
@@ -143,7 +158,12 @@ final class EpochCommitter {
                 proposeCommit(job, commit);
             }
         }
+        // The next attempt processes again what this one does between its last watermark and the restart.
+        boolean isNearLastEpoch = collector.getWatermark() < findMaxWatermark()
+                && durableWatermark >= findMaxWatermark() - driver.computeEpochIntervalMs()
+                && findMaxWatermark() < Watermarks.MAX;
         boolean urgent = job.state() == JobState.RECOVERING
+                || isNearLastEpoch
                 || store.getProposed().findFence(job).hasImminentSwitch();
         boolean staysIdle = !urgent && collector.isIdle();
         // The committed watermark is that of the previous request, and so up to two intervals old.
@@ -185,6 +205,10 @@ final class EpochCommitter {
                         new Change.PublishWatermark(job.id(), visibleWatermark),
                         collector.buildPositions(store.getProposed())),
                 () -> pendingCommitCount--);
+        Overlap overlap = driver.getOverlap();
+        if (overlap != null) {
+            overlap.handleProposedCommit(commit.watermark());
+        }
     }
 
     private void requestEpoch(long epoch, boolean membersAreIdle) {
@@ -194,7 +218,7 @@ final class EpochCommitter {
             inputArrived = false;
             collector = new EpochCollector(
                     epoch,
-                    collector.findDurableWatermark(),
+                    Math.min(collector.findDurableWatermark(), findMaxWatermark()),
                     driver.getGroup().members().size());
             Session.broadcastMessage(driver.listSessions(), buildRequest());
         }

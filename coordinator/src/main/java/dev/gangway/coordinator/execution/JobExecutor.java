@@ -106,7 +106,14 @@ public final class JobExecutor {
     }
 
     public void handleWorkerMessage(WorkerSession session, NodeMessage message) {
-        if (message instanceof NodeMessage.AttemptReport report) {
+        if (message instanceof NodeMessage.OverlapProgress progress) {
+            for (Execution execution : executionsByJobId.values()) {
+                Overlap overlap = execution.getDriver().getOverlap();
+                if (overlap != null) {
+                    overlap.handleProgress(session, progress);
+                }
+            }
+        } else if (message instanceof NodeMessage.AttemptReport report) {
             Execution execution = findExecution(session, report.attempt());
             if (execution != null) {
                 try {
@@ -154,7 +161,8 @@ public final class JobExecutor {
     }
 
     private void startExecution(Job job, @Nullable Execution previous) {
-        AttemptDriver driver = new AttemptDriver(clock, store, membership, job, fixedEpochIntervalMs);
+        AttemptDriver driver = new AttemptDriver(
+                clock, store, membership, job, fixedEpochIntervalMs, previous == null ? null : previous.getDriver());
         Execution execution = new Execution(clock, store, membership, driver, previous, failureListener);
         executionsByJobId.put(job.id(), execution);
         execution.start();

@@ -207,7 +207,8 @@ public final class MovePlanner {
             return;
         }
         if ((movesByJobId.values().stream().allMatch(PlannedMove::isReady)
-                        && movesByJobId.keySet().stream().allMatch(this::mayInterruptCopy))
+                        && movesByJobId.keySet().stream().allMatch(this::mayInterruptCopy)
+                        && prepareRestarts())
                 || clock.getTimeMs() - preloadStartMs >= PRELOAD_TIMEOUT_MS) {
             switchPlacements(workers, allocation);
         }
@@ -329,6 +330,15 @@ public final class MovePlanner {
         return execution != null && isSteady(job) && hasRecovered(execution) && execution.countRestoringMembers() == 0;
     }
 
+    /** Returns whether the moves should switch now. */
+    private boolean prepareRestarts() {
+        boolean arePrepared = true;
+        for (PlannedMove move : movesByJobId.values()) {
+            arePrepared &= move.getDriver().prepareRestart(move.getTarget(), this::planMoves);
+        }
+        return arePrepared;
+    }
+
     /** Returns whether it has restarted the job. No key group moves, so nothing is preloaded. */
     private boolean moveStarvedRelays(Job job) {
         Execution execution = executor.findExecution(job);
@@ -339,14 +349,15 @@ public final class MovePlanner {
             return false;
         }
         StarvedRelays.Move move = starvedRelays.findMove(execution.getDriver());
-        if (move != null) {
+        boolean isDue = move != null && execution.getDriver().prepareRestart(move.group(), this::planMoves);
+        if (move != null && isDue) {
             optionalMoveTimesMs.put(job.id(), clock.getTimeMs());
             String cause = "planned move: " + StatusText.formatWorker(move.workerId())
                     + " is a relay, and its host loses CPU time";
             Scheduler.Trigger trigger = new Scheduler.Trigger(move.workerId(), cause, true);
             store.proposeChanges(List.of(Scheduler.buildAttempt(job, move.group(), trigger, clock.getWallClockMs())));
         }
-        return move != null;
+        return isDue;
     }
 
     /** Returns whether it has made such a copy wait for slots. */
@@ -439,7 +450,8 @@ public final class MovePlanner {
         return job.state() == JobState.RUNNING
                 && !job.fence().hasImminentSwitch()
                 && execution != null
-                && execution.findError() == null;
+                && execution.findError() == null
+                && execution.findDeferredFailure() == null;
     }
 
     private void replaceMoves(Map<Long, TaskGroup> targets, List<WorkerSlots> workers, Map<Long, Integer> allocation) {
@@ -567,7 +579,9 @@ public final class MovePlanner {
         StaleAttempts.abortStaleAttempts(session, store.getCommitted(), job -> {
             Execution execution = executor.findExecution(job);
             PlannedMove move = movesByJobId.get(job.id());
-            return (execution != null && execution.getDriver().hasWorker(session))
+            return (execution != null
+                            && (execution.getDriver().hasWorker(session)
+                                    || execution.getDriver().hasOverlapOn(session)))
                     || (move != null && move.involvesWorker(session));
         });
     }

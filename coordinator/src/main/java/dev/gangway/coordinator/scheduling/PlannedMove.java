@@ -57,6 +57,10 @@ final class PlannedMove {
         return driver.getAttempt();
     }
 
+    AttemptDriver getDriver() {
+        return driver;
+    }
+
     TaskGroup getTarget() {
         return target;
     }

@@ -52,6 +52,13 @@ final class StarvedRelays {
         if (workerId == null) {
             return null;
         }
+        TaskGroup prepared = driver.findOverlapTarget();
+        if (prepared != null
+                && prepared.hasSamePlacement(group)
+                && prepared.starvedWorkerIds().contains(workerId)) {
+            // Another ranking would need another overlap.
+            return new Move(workerId, prepared);
+        }
         List<String> starvedIds = driver.getWorkerIds().stream()
                 .filter(id -> getStealRatio(id) > MAX_HEALTHY_RATIO)
                 .toList();

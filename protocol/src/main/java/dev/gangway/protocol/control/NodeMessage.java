@@ -56,7 +56,8 @@ public sealed interface NodeMessage {
                     UsageReport.class,
                     LookupReport.class,
                     NeedEarlierStart.class,
-                    PathChecked.class));
+                    PathChecked.class,
+                    OverlapProgress.class));
 
     record UsageReport(ProcessUsage usage) implements NodeMessage {}
 
@@ -257,6 +258,13 @@ public sealed interface NodeMessage {
 
     /** All members of this worker are ready for {@link CoordinatorMessage.Start}. No task has run. */
     record Prepared(long attempt) implements AttemptReport {}
+
+    /**
+     * One member has prepared the overlap whose id is {@code attempt}. It has {@code caughtUp} once a barrier beyond the base has
+     * arrived from all sources.
+     */
+    @Since(VersionRange.VERSION_8)
+    record OverlapProgress(long attempt, int memberIndex, boolean caughtUp) implements AttemptReport {}
 
     /** One member has read the ids that it lacked from the changelog. Only the restart's timings depend on it. */
     record Restored(long attempt) implements AttemptReport {}

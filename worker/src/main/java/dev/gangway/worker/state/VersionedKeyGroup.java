@@ -183,6 +183,15 @@ public final class VersionedKeyGroup {
         }
     }
 
+    /** Does a slice of {@link #indexStoredEntries}. Returns whether more remains. */
+    boolean indexSlice() {
+        if (!hasFollowed || !acceptsEntries()) {
+            return false;
+        }
+        storesOnly = false;
+        return !state.followAsCopy(appliedThrough, COPY_SLICE_WORK);
+    }
+
     /** Indexes the restored entries of an owned replica that {@link #acceptsEntries}. */
     public void completeIndex() {
         state.completeIndex();

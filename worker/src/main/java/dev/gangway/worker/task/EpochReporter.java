@@ -1,10 +1,14 @@
 package dev.gangway.worker.task;
 
 import dev.gangway.protocol.cluster.RecordCounts;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Answers the coordinator's requests for a member's part of an epoch, and frees what each commit has passed. */
 final class EpochReporter {
@@ -18,6 +22,9 @@ final class EpochReporter {
     /** The answers that may yet be committed, oldest first. */
     private final ArrayDeque<NodeMessage.EpochPrepared> reports = new ArrayDeque<>();
 
+    /** A source that comes from an overlap began before the committed checkpoints, and the input before those is not pinned. */
+    private final Map<Integer, Long> minOffsetsByPartition = new HashMap<>();
+
     private boolean jobBacklog;
     private long preparedWatermark;
     private long committedWatermark;
@@ -27,7 +34,13 @@ final class EpochReporter {
 
     private long reportedPartCount;
 
-    EpochReporter(TaskContext context, SourceTask source, PlanTasks stages, BarrierStopwatch stopwatch) {
+    EpochReporter(
+            TaskContext context,
+            SourceTask source,
+            PlanTasks stages,
+            BarrierStopwatch stopwatch,
+            List<SourceCheckpoint> minCheckpoints) {
+        minCheckpoints.forEach(checkpoint -> minOffsetsByPartition.put(checkpoint.partition(), checkpoint.offset()));
         this.context = context;
         this.source = source;
         this.stages = stages;
@@ -55,7 +68,7 @@ final class EpochReporter {
                 partCount > reportedPartCount || (!stages.isRestoring() && source.awaitsInput(durableWatermark)),
                 source.isIdle(),
                 source.hasBacklog(),
-                source.takeCheckpoints(preparedWatermark, request.epoch()),
+                takeCheckpoints(request.epoch()),
                 stages.listEmitPositions(preparedWatermark),
                 counts.addCounts(stages.getCounts().sumCountsBelow(preparedWatermark)),
                 source.listAbsentFields(),
@@ -75,6 +88,13 @@ final class EpochReporter {
         reports.add(report);
         reportedPartCount = partCount;
         return report;
+    }
+
+    private List<SourceCheckpoint> takeCheckpoints(long epoch) {
+        List<SourceCheckpoint> checkpoints = source.takeCheckpoints(preparedWatermark, epoch);
+        checkpoints.removeIf(
+                checkpoint -> checkpoint.offset() < minOffsetsByPartition.getOrDefault(checkpoint.partition(), 0L));
+        return checkpoints;
     }
 
     /** Whether any member had a backlog in the previous epoch. */

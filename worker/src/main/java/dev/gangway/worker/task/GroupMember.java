@@ -8,6 +8,7 @@ import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.cluster.MemberMetrics;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.CanonicalPosition;
@@ -22,6 +23,7 @@ import dev.gangway.worker.state.ChangelogFetcher;
 import dev.gangway.worker.state.VersionedKeyGroup;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -41,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  *
  *  The coordinator takes no part: it commits epochs
  * behind these steps, through the {@link EpochReporter}.
+ *
+ * <p>Before a planned restart, a PREPARED member is in an <b>overlap</b>: its source and shuffle run beside the job's previous attempt, which
+ * still has the state. See journal/decisions/overlap.md.
  */
 public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberScheduler.Schedulable {
 
@@ -58,23 +63,31 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
 
     private final LoopServices services;
     private final MemoryAccount memory;
-    private final Deployment deployment;
     private final int memberIndex;
     private final Consumer<NodeMessage.AttemptReport> reports;
     private final JobPlan plan;
     private final Shuffle shuffle;
-    private final OutputAppender appender;
-    private final ChangelogFetcher changelog;
     private final BarrierStopwatch stopwatch;
-    private final EpochReporter epochs;
     private final SourceTask source;
-    private final PlanTasks stages;
-    private final MemberMeter meter;
     private final MemberScheduler.Registration registration;
     private final long epochIntervalNs;
     private final Runnable quantumTask = this::runSlices;
+    private final MemberBudget budget;
+    private final boolean isMovableRelay;
+    private Deployment deployment;
+
+    /** Null once the following fields are set. */
+    private @Nullable EarlyInput earlyInput;
+
+    private OutputAppender appender;
+    private ChangelogFetcher changelog;
+    private PlanTasks stages;
+    private EpochReporter epochs;
+    private MemberMeter meter;
+
     private State state = State.PREPARED;
     private boolean forbidsLookups;
+    private boolean hasCaughtUp;
     private long epochRequestNs;
     private long lastProgressNs;
 
@@ -95,8 +108,20 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
             int memberIndex,
             List<VersionedKeyGroup> replicas,
             Consumer<NodeMessage.AttemptReport> reports) {
+        this(services, deployment, memberIndex, reports);
+        createStages(replicas, List.of());
+    }
+
+    /** A member without stages, for {@link #prepareOverlap}. */
+    @SuppressWarnings("NullAway.Init") // See createStages.
+    public GroupMember(
+            LoopServices services,
+            Deployment deployment,
+            int memberIndex,
+            Consumer<NodeMessage.AttemptReport> reports) {
         this.services = services;
         memory = services.memory().createChild();
+        earlyInput = new EarlyInput(memory);
         this.deployment = deployment;
         this.memberIndex = memberIndex;
         this.reports = reports;
@@ -110,8 +135,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                 .shiftRelays(deployment.jobId())
                 .demoteMembers(member -> deployment.members().get(member).starved());
         SourceAssignment input = SourceAssignment.assignPartitions(deployment.partitionOwners(), cells, memberIndex);
-        MemberBudget budget =
-                new MemberBudget(services.memoryLimitBytes(), addresses.size(), Math.max(1, input.ownerCount()));
+        budget = new MemberBudget(services.memoryLimitBytes(), addresses.size(), Math.max(1, input.ownerCount()));
         ShuffleConfig shuffleConfig = new ShuffleConfig(
                 deployment.attempt(),
                 memberIndex,
@@ -121,6 +145,20 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                 deployment.base().watermark(),
                 budget.computeShuffleBytes());
         shuffle = new Shuffle(services.transport(), shuffleConfig, this);
+        isMovableRelay = cells.isMovableRelay(memberIndex, plan.getRounds().size());
+        try {
+            stopwatch = new BarrierStopwatch(services.loop(), deployment.attempt(), memberIndex);
+            source = new SourceTask(this, stopwatch, input, budget);
+        } catch (RuntimeException | StackOverflowError error) {
+            shuffle.close();
+            memory.close();
+            throw error;
+        }
+        registration = services.scheduler().registerMember(this);
+    }
+
+    /** The member reports no checkpoint before one of {@code minCheckpoints}. */
+    private void createStages(List<VersionedKeyGroup> replicas, List<SourceCheckpoint> minCheckpoints) {
         try {
             appender = new OutputAppender(
                     services.loop(),
@@ -134,24 +172,49 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                     this::handleAppended,
                     this::failPermanently);
             changelog = new ChangelogFetcher(services.loop(), services.log(), deployment);
-
-            stopwatch = new BarrierStopwatch(services.loop(), deployment.attempt(), memberIndex);
-
-            source = new SourceTask(this, stopwatch, input, budget);
             stages = new PlanTasks(this, changelog, stopwatch, replicas, budget);
-            epochs = new EpochReporter(this, source, stages, stopwatch);
-            meter = new MemberMeter(
-                    services.loop(),
-                    memberIndex,
-                    source,
-                    stages,
-                    cells.isMovableRelay(memberIndex, plan.getRounds().size()));
+            epochs = new EpochReporter(this, source, stages, stopwatch, minCheckpoints);
+            meter = new MemberMeter(services.loop(), memberIndex, source, stages, isMovableRelay);
         } catch (RuntimeException | StackOverflowError error) {
-            shuffle.close();
-            memory.close();
+            close();
             throw error;
         }
-        registration = services.scheduler().registerMember(this);
+        earlyInput = null;
+    }
+
+    /** Reads input while the other members prepare. */
+    public void prepareOverlap() {
+        source.openPartitions();
+        reports.accept(new NodeMessage.OverlapProgress(deployment.attempt(), memberIndex, false));
+    }
+
+    /** Shuffles the records from the base watermark on, which then wait for {@link #finishOverlap}. */
+    public void startOverlap() {
+        if (state == State.PREPARED) {
+            source.start();
+            schedulePoll();
+        }
+    }
+
+    /**
+     * Starts the member as part of {@code attemptDeployment}, whose base watermark, placement and job are those of the overlap.
+     * Every member has a shuffle already, so it waits for no other.
+     */
+    public void finishOverlap(Deployment attemptDeployment, List<VersionedKeyGroup> replicas) {
+        EarlyInput input = Objects.requireNonNull(earlyInput);
+        deployment = attemptDeployment;
+        stopwatch.setAttempt(deployment.attempt());
+        createStages(replicas, deployment.base().checkpoints());
+        if (stages.lacksIds()) {
+            source.deferBacklog();
+        }
+        stages.startRestore();
+        start();
+        input.replayTo(this);
+    }
+
+    public boolean isClosed() {
+        return state == State.CLOSED;
     }
 
     /** Reads state and input while the other workers prepare. No record or row leaves before {@link #start}. */
@@ -218,8 +281,10 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
             state = State.CLOSED;
             registration.cancel();
             shuffle.close();
-            appender.close();
-            changelog.close();
+            if (earlyInput == null) {
+                appender.close();
+                changelog.close();
+            }
             source.close();
             memory.close();
         }
@@ -247,7 +312,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     /** Whether the member restores ids or drains a backlog, and so has no time for standby copies. */
     @Override
     public boolean isCatchingUp() {
-        return stages.isRestoring() || epochs.hasJobBacklog() || source.hasBacklog();
+        return earlyInput != null || stages.isRestoring() || epochs.hasJobBacklog() || source.hasBacklog();
     }
 
     /** If so, the job's changelogs have been committed and unchanged since {@code timeNs}. */
@@ -300,7 +365,11 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     @Override
     public void onRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
         try {
-            stages.acceptRecord(stageId, keyGroup, record, offset, length);
+            if (earlyInput == null) {
+                stages.acceptRecord(stageId, keyGroup, record, offset, length);
+            } else {
+                earlyInput.addRecord(stageId, keyGroup, record, offset, length);
+            }
         } catch (StateLimitException error) {
             failPermanently(error.getReason());
         } catch (RuntimeException error) {
@@ -325,7 +394,9 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     }
 
     private void acceptBarrier(int round, CanonicalPosition barrier) {
-        if (round == plan.getRounds().size()) {
+        if (earlyInput != null) {
+            acceptEarlyBarrier(earlyInput, barrier);
+        } else if (round == plan.getRounds().size()) {
             source.advanceJobPosition(barrier);
             epochs.countAcknowledgement();
         } else {
@@ -338,6 +409,22 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
             stages.addBarrier(round, barrier);
         }
         schedulePoll();
+    }
+
+    /**
+     * It is of the first round, since every other waits for this member's stages. A deferred range may begin before the checkpoint
+     * of the base, which is all that the job will pin.
+     */
+    private void acceptEarlyBarrier(EarlyInput input, CanonicalPosition barrier) {
+        input.setBarrier(barrier);
+        source.advanceJobPosition(CanonicalPosition.atTime(barrier.getWatermark()));
+        if (!hasCaughtUp
+                && barrier.getWatermark() > deployment.base().watermark()
+                && source.getPartitions().stream()
+                        .allMatch(partition -> partition.getReader().getDeferredCount() == 0)) {
+            hasCaughtUp = true;
+            reports.accept(new NodeMessage.OverlapProgress(deployment.attempt(), memberIndex, true));
+        }
     }
 
     @Override
@@ -422,7 +509,12 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     }
 
     private void runSlices() {
-        if (state == State.RUNNING) {
+        if (earlyInput != null) {
+            // One slice at a time, since the previous attempt's rows wait for the loop.
+            source.resumeInput();
+            hasWork = source.decodeSlice();
+            return;
+        } else if (state == State.RUNNING) {
             source.resumeInput();
         }
         long startNs = services.loop().getNanoTime();

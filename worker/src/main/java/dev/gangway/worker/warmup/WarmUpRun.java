@@ -109,11 +109,37 @@ final class WarmUpRun {
         Deployment deployment =
                 ((CoordinatorMessage.Prepare) CoordinatorMessage.CODEC.decodeMessage(frame)).deployment();
         frame.release();
+        if (epoch / EPOCHS_PER_ATTEMPT % 2 == 0) {
+            overlapAttempts(deployment);
+            return;
+        }
         for (int index = 0; index < members.size(); index++) {
             Member member = members.get(index);
             members.set(index, prepareMember(member.services(), member.state(), deployment, index));
         }
         startAttempt(deployment);
+    }
+
+    /** The first overlap would otherwise deoptimize the path of every record. */
+    private void overlapAttempts(Deployment deployment) {
+        List<GroupMember> nextTasks = new ArrayList<>();
+        members.forEach(member ->
+                nextTasks.add(new GroupMember(member.services(), deployment, nextTasks.size(), this::handleReport)));
+        nextTasks.forEach(GroupMember::prepareOverlap);
+        nextTasks.forEach(GroupMember::startOverlap);
+        loop.scheduleTask(EPOCH_INTERVAL_NS, () -> {
+            if (finished || nextTasks.stream().anyMatch(GroupMember::isClosed)) {
+                nextTasks.forEach(GroupMember::close);
+                return;
+            }
+            for (int index = 0; index < members.size(); index++) {
+                Member member = members.get(index);
+                GroupMember tasks = nextTasks.get(index);
+                tasks.finishOverlap(deployment, member.state().acquireReplicas(deployment, index, Set.of()));
+                members.set(index, new Member(member.services(), member.state(), tasks));
+            }
+            startAttempt(deployment);
+        });
     }
 
     /** The records that the sources have pushed. */
