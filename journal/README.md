@@ -52,6 +52,8 @@ The [manual](../README.md) describes the present.
 - [loop-budget](decisions/loop-budget.md): The jobs of a data loop share one spill budget, and reserve bytes for restores and runs from parts of it that last one attempt.
 - [long-state](decisions/long-state.md): Old ids and window entries move to the log, as a cache of the changelog that needs no commit.
 - [standby-state](decisions/standby-state.md): A small standby stores entries only, and builds its index when it takes over.
+- [overlap](decisions/overlap.md): Before a planned restart, the next attempt's sources and shuffle run beside the old one from an agreed watermark on.
+- [suspended-state](decisions/suspended-state.md): Workers keep a suspended job's state; a restore is limited by the slowest host and by new JVMs.
 - [restart-path](decisions/restart-path.md): What shortened the phases of a restart.
 - [two-copies](decisions/two-copies.md): With `replicas: 2`, a second job record runs the same definition and writes the same rows.
 - [placement](decisions/placement.md): A lost member's key groups are scattered, and a planned move balances them later.
