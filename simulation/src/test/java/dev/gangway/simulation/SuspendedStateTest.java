@@ -18,8 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The workers of a suspended job keep its state, so that a resume reads no changelog. */
 class SuspendedStateTest {
-    private static final int ID_BYTES = 400;
-    private static final int ID_COUNT = 4_000;
+    private static final int ID_BYTES = 120;
+    private static final int ID_COUNT = 8_000;
     private static final long STATE_BYTES = (long) ID_BYTES * ID_COUNT;
     private static final JobSpec DEDUPLICATING_JOB =
             MemoryLimitFixture.createJob(4, new JobSpec.Deduplicate("id", 240_000, "unique"));
@@ -44,7 +44,7 @@ class SuspendedStateTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theStateIsFreedOnlyIfAnotherJobNeedsTheMemory(boolean isMemoryShort) {
-        MemoryLimitFixture fixture = suspendWithIds(1, isMemoryShort ? 6 << 20 : 64 << 20);
+        MemoryLimitFixture fixture = suspendWithIds(1, isMemoryShort ? 4 << 20 : 64 << 20);
         JobSpec other = DEDUPLICATING_JOB.replaceNames(
                 "other", topic -> topic.equals(RecoveryFixture.TOPIC) ? topic : "other-" + topic);
         fixture.counting.submitJob(other);
@@ -96,6 +96,7 @@ class SuspendedStateTest {
         fixture.importEvents(ID_COUNT, 1, index -> ("\"id\":\"%0" + ID_BYTES + "d\"").formatted(index));
         fixture.assertJobCatchesUp("before the suspension");
         fixture.assertJobCatchesUp("until the checkpoints have passed the input");
+        assertThat(fixture.base.getJob(JOB).metrics().stateBytes()).isGreaterThan(STATE_BYTES);
         fixture.suspendJob();
         return fixture;
     }
