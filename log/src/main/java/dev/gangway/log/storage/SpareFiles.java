@@ -63,7 +63,11 @@ final class SpareFiles {
     /** Passes a file for the segment at {@code base} to the caller, who moves it. */
     @Nullable
     SpareFile pollFile(long base) {
-        return !files.isEmpty() && files.getFirst().base < base ? files.removeFirst() : null;
+        return hasFile(base) ? files.removeFirst() : null;
+    }
+
+    boolean hasFile(long base) {
+        return !files.isEmpty() && files.getFirst().base < base;
     }
 
     void deleteExpiredFiles(long nowNs) {
