@@ -98,6 +98,7 @@ The [manual](../README.md) describes the present.
 - [input-commit](decisions/input-commit.md): A source waits for one commit and its answer, not for round trips, blocked producers or a stalled connection.
 - [one-schedule](decisions/one-schedule.md): A shard flushes once for each barrier.
 - [log-disk](decisions/log-disk.md): What limits the disk, and how segment files are written.
+- [disk-tail](decisions/disk-tail.md): A new segment costs one sync. Why overlapping syncs and a deferred third replica were not merged.
 - [log-cpu](decisions/log-cpu.md): The changes that reduced the CPU time of a log node's loop.
 - [log-bytes](decisions/log-bytes.md): The stored format stays, since headers are only 7% of the bytes.
 - [log-index-budget](decisions/log-index-budget.md): Indexes and producer state are packed, and share pools in which the largest shards stop first.
@@ -189,6 +190,7 @@ The [manual](../README.md) describes the present.
 - [weeks](measurements/weeks.md): Soak runs of release 0.6.0, and the counters that could overflow.
 - [drain](measurements/drain.md): Where the time goes in a drain on 150 workers.
 - [where-the-time-goes](measurements/where-the-time-goes.md): Each phase of a barrier on 150 hosts, beside its limit.
+- [disk-tail](measurements/disk-tail.md): Where the slowest rows wait with the log on a throttled disk.
 - [full-size-0.7.0](measurements/full-size-0.7.0.md): Latency, drains and faults on 45 hosts, before and after the speed work.
 - [release-0.2.0-soak](measurements/release-0.2.0-soak.md): Measurements up to release 0.2.0: soak runs.
 - [main-job-on-one-host](measurements/main-job-on-one-host.md): Latency and CPU against release 0.5.0 on 8 and 150 workers, and what limits the rate.

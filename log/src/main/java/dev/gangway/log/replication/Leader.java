@@ -370,7 +370,7 @@ public final class Leader {
         });
         links.forEach(FollowerLink::streamEntries);
         if (store.getLog().getEndPosition() >= rollPosition) {
-            // A new file takes three syncs on every replica, so it is created between two groups.
+            // A new segment takes a write of its own on every replica, so it starts between two groups.
             rollSegment();
         }
     }
