@@ -40,7 +40,7 @@ final class FastLeaderPlanner {
     /** Two nodes are equally fast unless their delays differ by both of these. */
     private static final double MIN_GAIN_MS = 10;
 
-    private static final double MIN_GAIN_FACTOR = 1.5;
+    private static final double MIN_GAIN_FACTOR = 2;
 
     /** A node leads at most this multiple of an even share of each kind of shard. */
     private static final int MAX_SHARE_FACTOR = 2;
