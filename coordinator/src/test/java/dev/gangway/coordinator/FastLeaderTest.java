@@ -36,6 +36,13 @@ class FastLeaderTest {
     }
 
     @Test
+    void leadersLeaveWithinTwoSecondsOfANodeTurningSlow() {
+        cluster.runForMs(21_000);
+        cluster.throttleHost("log-1", 40, 50);
+        cluster.waitUntil(() -> countLeaders("log-1") == 0, 2);
+    }
+
+    @Test
     void stealMovesLeadersToTheFastestReplicaUpToTwiceItsShare() {
         cluster.setUsage("log-0", 0.7, 0.3);
         cluster.setUsage("log-1", 0.6, 0.3);
@@ -64,7 +71,7 @@ class FastLeaderTest {
         List<Long> epochs = listLeaderEpochs();
         cluster.setUsage("log-0", 0.2, 0.3);
         cluster.runForMs(20_000);
-        cluster.throttleHost("log-1", 120, 900);
+        cluster.throttleHost("log-1", 300, 5_000);
         cluster.runForMs(8_000);
         cluster.throttleHost("log-1", 0, 0);
         cluster.runForMs(20_000);

@@ -32,9 +32,9 @@ class StarvedHostTest {
                 .isEqualTo("planned move: worker-0 is on a host that loses CPU time");
 
         setStealRatio("worker-1", 0.6);
-        cluster.runForMs(70_000);
+        cluster.runForMs(17_000);
         assertThat(cluster.getJob("job").restartCount()).isEqualTo(1);
-        cluster.waitUntilRunning("job", status -> status.workers().size() == 6, 30);
+        cluster.waitUntilRunning("job", status -> status.workers().size() == 6, 6);
 
         setStealRatio("worker-0", 0);
         setStealRatio("worker-1", 0);

@@ -96,7 +96,7 @@ public final class SlowNodeDetector {
 
     /** Whether the median log node is slow. Shards that moved would then only move the overload. */
     public boolean isLogOverloaded() {
-        return computeMedianMs(logNodes, clock.getTimeMs() - DelayHistory.PERIOD_MS)
+        return computeMedianMs(logNodes, clock.getTimeMs() - MIN_PERIOD_MS)
                 >= LOG_NODE.thresholds().get(0).limitMs();
     }
 

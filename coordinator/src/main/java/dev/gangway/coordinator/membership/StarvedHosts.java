@@ -29,7 +29,7 @@ public final class StarvedHosts {
     private static final int MIN_SAMPLE_COUNT = 3;
 
     /** A host is starved from this wait factor on, if that is also {@link #OUTLIER_FACTOR} times the median host's. */
-    private static final double MIN_WAIT_FACTOR = 0.5;
+    private static final double MIN_WAIT_FACTOR = 0.2;
 
     private static final double OUTLIER_FACTOR = 2;
 
@@ -38,10 +38,13 @@ public final class StarvedHosts {
 
     private static final double MAX_STEAL_RATIO = 0.9;
 
-    private record Mean(double stealRatio, int sampleCount) {
+    /** {@code recentRatio} is the lower of the last two samples. */
+    private record Mean(double stealRatio, int sampleCount, double lastRatio, double recentRatio) {
+        static final Mean EMPTY = new Mean(0, 0, 0, 0);
+
         Mean addSample(double sample) {
             int count = Math.min(MAX_SAMPLE_COUNT, sampleCount + 1);
-            return new Mean(stealRatio + (sample - stealRatio) / count, count);
+            return new Mean(stealRatio + (sample - stealRatio) / count, count, sample, Math.min(lastRatio, sample));
         }
     }
 
@@ -63,10 +66,12 @@ public final class StarvedHosts {
         return ratio / (1 - ratio);
     }
 
-    /** See {@link #computeWaitFactor}; 0 for an unknown host. */
+    /** See {@link #computeWaitFactor}; 0 for an unknown host. It rises within two samples, and falls with the mean. */
     public double getWaitFactor(String host) {
         Mean mean = meansByHost.get(host);
-        return mean == null || mean.sampleCount() < MIN_SAMPLE_COUNT ? 0 : computeWaitFactor(mean.stealRatio());
+        return mean == null || mean.sampleCount() < MIN_SAMPLE_COUNT
+                ? 0
+                : computeWaitFactor(Math.max(mean.stealRatio(), mean.recentRatio()));
     }
 
     /** By descending wait factor. */
@@ -109,7 +114,7 @@ public final class StarvedHosts {
         }
         meansByHost.keySet().retainAll(ratiosByHost.keySet());
         ratiosByHost.forEach((host, ratio) -> meansByHost.put(
-                host, meansByHost.getOrDefault(host, new Mean(0, 0)).addSample(ratio)));
+                host, meansByHost.getOrDefault(host, Mean.EMPTY).addSample(ratio)));
         List<String> previous = starvedHosts;
         starvedHosts = frozen ? previous : findStarvedHosts();
         evictedHosts.retainAll(workers.stream()

@@ -40,6 +40,9 @@ public final class TailDelays {
     private long newestProbeTimeNs = Long.MIN_VALUE;
     private long firstRoundTripNs;
 
+    /** On one host, a short delay comes from the shared cores, and hits another node next. */
+    private boolean hasSeveralHosts;
+
     /** {@code logNodes} is a live view. */
     TailDelays(LeaderClock clock, Collection<LogSession> logNodes) {
         this.clock = clock;
@@ -49,9 +52,10 @@ public final class TailDelays {
     }
 
     /** The delay with the node's present load. NaN, which satisfies no comparison, in a session's first 20 s. */
-    public static double computeDelayMs(LogSession node) {
+    public double computeDelayMs(LogSession node) {
         TailDelay delay = node.getTailDelay();
-        return Math.max(delay.getJitterMs(), STEAL_DELAY_MS * StarvedHosts.computeWaitFactor(delay.getStealRatio()));
+        double jitterMs = Math.max(delay.getLastingJitterMs(), hasSeveralHosts ? delay.getRecentJitterMs() : 0);
+        return Math.max(jitterMs, STEAL_DELAY_MS * StarvedHosts.computeWaitFactor(readStealRatio(node)));
     }
 
     /** The delay with a further shard, or NaN. A node can be slow as a leader and fast as a follower, so its last demotion counts too. */
@@ -76,10 +80,11 @@ public final class TailDelays {
     public static String formatFigures(LogSession node) {
         return String.format(
                 Locale.ROOT,
-                "%s jitterMs=%.0f stealRatio=%.2f busyRatio=%.2f",
+                "%s jitterMs=%.0f recentJitterMs=%.0f stealRatio=%.2f busyRatio=%.2f",
                 node.getNodeId(),
-                node.getTailDelay().getJitterMs(),
-                node.getTailDelay().getStealRatio(),
+                node.getTailDelay().getLastingJitterMs(),
+                node.getTailDelay().getRecentJitterMs(),
+                readStealRatio(node),
                 node.getBusiestThreadRatio());
     }
 
@@ -95,10 +100,13 @@ public final class TailDelays {
 
     private void endIntervals() {
         demotionsByNodeId.values().removeIf(demotion -> clock.getTimeMs() - demotion.timeMs() >= DEMOTION_PERIOD_MS);
-        for (LogSession node : logNodes) {
-            ProcessUsage usage = node.getUsage();
-            node.getTailDelay().endInterval(usage == null ? 0 : usage.stealRatio());
-        }
+        hasSeveralHosts = logNodes.stream().map(Session::getHost).distinct().count() > 1;
+        logNodes.forEach(node -> node.getTailDelay().endInterval());
+    }
+
+    private static double readStealRatio(LogSession node) {
+        ProcessUsage usage = node.getUsage();
+        return usage == null ? 0 : usage.stealRatio();
     }
 
     private void logDelays() {

@@ -19,14 +19,11 @@ final class HostEvictions {
     /** Between the highest wait factor of a host with tasks, and that of a host that would have tasks after the move. */
     private static final double MIN_GAIN_FACTOR = 1.25;
 
-    /**
-     * A move's cost, as the decrease of that wait factor times the time since the previous move. The 1.5 s of rows that a restart
-     * delays exceed 1% at intervals below 150 s, and then the decrease must be worth about as much delay as the restart adds.
-     */
-    private static final double MOVE_COST_MS = 120_000;
+    /** A move's cost, as the decrease of that wait factor times the time since the previous move. */
+    private static final double MOVE_COST_MS = 30_000;
 
-    private static final long MIN_INTERVAL_MS = 60_000;
-    private static final long MAX_INTERVAL_MS = 300_000;
+    /** So a move lowers the wait factor by at least 0.2. */
+    private static final long MAX_INTERVAL_MS = 150_000;
 
     private final LeaderClock clock;
     private final StarvedHosts starvedHosts;
@@ -46,7 +43,7 @@ final class HostEvictions {
      */
     boolean evictHosts(Metadata metadata, boolean delaysRows) {
         long intervalMs = Math.min(MAX_INTERVAL_MS, clock.getTimeMs() - lastMoveMs);
-        if (starvedHosts.listStarvedHosts().isEmpty() || intervalMs < MIN_INTERVAL_MS) {
+        if (starvedHosts.listStarvedHosts().isEmpty()) {
             return false;
         }
         List<WorkerSlots> workers = pool.listAcceptableWorkers(metadata);

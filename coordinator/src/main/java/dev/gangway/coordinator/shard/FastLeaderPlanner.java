@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class FastLeaderPlanner {
     /** The cost of a round: the delay that it adds to rows, in ms, times the seconds of rows that have it. */
-    private static final double ROUND_COST_MS_S = 300;
+    private static final double ROUND_COST_MS_S = 5;
 
     /** A round must repay its cost within this time, and within the time since the previous round. */
     private static final long MAX_PAYBACK_PERIOD_MS = 60_000;
@@ -46,7 +46,7 @@ final class FastLeaderPlanner {
     private static final int MAX_SHARE_FACTOR = 2;
 
     /** A node gets no shard that would keep its event loop busier than this. */
-    private static final double MAX_BUSY_RATIO = 0.8;
+    private static final double MAX_BUSY_RATIO = 0.75;
 
     /** The part of a node's work that it does as a leader, if it leads an even share. */
     private static final double LEADER_WORK_SHARE = 0.5;
@@ -74,6 +74,9 @@ final class FastLeaderPlanner {
 
     /** Returns the moves that are due, which the caller must make. */
     List<Move> planRound(Metadata metadata) {
+        if (membership.getLogNodes().stream().noneMatch(node -> delays.computeDelayMs(node) >= MIN_GAIN_MS)) {
+            return List.of();
+        }
         List<ShardInfo> shards = listLiveJobShards(metadata);
         List<Move> moves = new Draft(shards).planMoves();
         double gainMs = computeMaxGainMs(moves, TopicKind.INPUT)
@@ -94,7 +97,7 @@ final class FastLeaderPlanner {
                     move.shard().id(),
                     TailDelays.formatFigures(move.leader()),
                     TailDelays.formatFigures(move.successor()));
-            delays.recordDemotion(move.leader(), TailDelays.computeDelayMs(move.leader()));
+            delays.recordDemotion(move.leader(), delays.computeDelayMs(move.leader()));
         }
         return moves;
     }
@@ -103,8 +106,8 @@ final class FastLeaderPlanner {
     boolean isSlowerSuccessor(ShardInfo shard, LogSession successor) {
         LogSession leader = membership.findLiveLogNode(shard.leader());
         double delayMs =
-                isDisplacedForSpeed(shard) ? delays.predictDelayMs(successor) : TailDelays.computeDelayMs(successor);
-        return leader != null && delayMs - TailDelays.computeDelayMs(leader) >= MIN_GAIN_MS / 2;
+                isDisplacedForSpeed(shard) ? delays.predictDelayMs(successor) : delays.computeDelayMs(successor);
+        return leader != null && delayMs - delays.computeDelayMs(leader) >= MIN_GAIN_MS / 2;
     }
 
     /** Lower for a faster leader, and equal for about equally fast ones. 0 if the delay is unknown. */
@@ -129,7 +132,7 @@ final class FastLeaderPlanner {
     }
 
     private double computeGainMs(Move move) {
-        return TailDelays.computeDelayMs(move.leader()) - delays.predictDelayMs(move.successor());
+        return delays.computeDelayMs(move.leader()) - delays.predictDelayMs(move.successor());
     }
 
     private static long countShardsOfJob(List<ShardInfo> shards, ShardInfo shard) {
@@ -171,8 +174,8 @@ final class FastLeaderPlanner {
         List<Move> planMoves() {
             List<Move> moves = new ArrayList<>();
             List<LogSession> nodes = membership.getLogNodes().stream()
-                    .filter(node -> TailDelays.computeDelayMs(node) >= MIN_GAIN_MS)
-                    .sorted(Comparator.comparingDouble(TailDelays::computeDelayMs)
+                    .filter(node -> delays.computeDelayMs(node) >= MIN_GAIN_MS)
+                    .sorted(Comparator.comparingDouble(delays::computeDelayMs)
                             .reversed())
                     .toList();
             for (TopicKind kind : KINDS_BY_PRIORITY) {
@@ -196,7 +199,7 @@ final class FastLeaderPlanner {
         }
 
         private @Nullable LogSession chooseSuccessor(ShardInfo shard, LogSession leader, int maxCount) {
-            double delayMs = TailDelays.computeDelayMs(leader);
+            double delayMs = delays.computeDelayMs(leader);
             double maxDelayMs = Math.min(delayMs - MIN_GAIN_MS, delayMs / MIN_GAIN_FACTOR);
             return listReadySuccessors.apply(shard).stream()
                     .filter(node -> delays.predictDelayMs(node) <= maxDelayMs
