@@ -36,6 +36,9 @@ public final class StarvedHosts {
     /** A starved host stays so down to this share of the limit. */
     private static final double RECOVERY_SHARE = 0.5;
 
+    /** An exclusion may cost a job parallelism, so it needs more than an omission does. */
+    private static final double MIN_EXCLUDING_WAIT_FACTOR = 0.5;
+
     private static final double MAX_STEAL_RATIO = 0.9;
 
     /** {@code recentRatio} is the lower of the last two samples. */
@@ -83,9 +86,10 @@ public final class StarvedHosts {
         return starvedHosts.contains(host);
     }
 
-    /** Whether {@code host} is starved, and no host with tasks has a higher wait factor. */
+    /** Whether {@code host} is severely starved, and no host with tasks has a higher wait factor. */
     boolean isWorseThanHostsInUse(String host) {
         return isStarved(host)
+                && getWaitFactor(host) >= MIN_EXCLUDING_WAIT_FACTOR
                 && workers.stream()
                         .noneMatch(worker -> worker.isBusy() && getWaitFactor(worker.getHost()) > getWaitFactor(host));
     }
@@ -113,8 +117,8 @@ public final class StarvedHosts {
             }
         }
         meansByHost.keySet().retainAll(ratiosByHost.keySet());
-        ratiosByHost.forEach((host, ratio) -> meansByHost.put(
-                host, meansByHost.getOrDefault(host, Mean.EMPTY).addSample(ratio)));
+        ratiosByHost.forEach((host, ratio) ->
+                meansByHost.put(host, meansByHost.getOrDefault(host, Mean.EMPTY).addSample(ratio)));
         List<String> previous = starvedHosts;
         starvedHosts = frozen ? previous : findStarvedHosts();
         evictedHosts.retainAll(workers.stream()

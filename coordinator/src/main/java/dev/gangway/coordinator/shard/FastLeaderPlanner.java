@@ -175,8 +175,7 @@ final class FastLeaderPlanner {
             List<Move> moves = new ArrayList<>();
             List<LogSession> nodes = membership.getLogNodes().stream()
                     .filter(node -> delays.computeDelayMs(node) >= MIN_GAIN_MS)
-                    .sorted(Comparator.comparingDouble(delays::computeDelayMs)
-                            .reversed())
+                    .sorted(Comparator.comparingDouble(delays::computeDelayMs).reversed())
                     .toList();
             for (TopicKind kind : KINDS_BY_PRIORITY) {
                 List<ShardInfo> shardsOfKind =
