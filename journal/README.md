@@ -106,6 +106,7 @@ The [manual](../README.md) describes the present.
 - [log-warm-up](decisions/log-warm-up.md): A log node compiles its data path on a scratch cluster.
 - [backlog-reads](decisions/backlog-reads.md): Consumers' reads of a backlog are paced while the node has live traffic.
 - [leader-changes](decisions/leader-changes.md): Changes of a shard's leader are made rare and cheap.
+- [forwarding](decisions/forwarding.md): In a planned leader change, the previous leader's sockets count as the new one's, so nothing is held.
 - [replica-moves](decisions/replica-moves.md): A new replica catches up before it votes; placement policy is separate from safety.
 - [retention](decisions/retention.md): Each topic has its own retention in shared shards, and a full disk refuses writes instead of deleting.
 - [remedies](decisions/remedies.md): An update frees a full disk or ends a refused stage without waiting for the watermark.

@@ -27,7 +27,7 @@ In the next run on 18 such hosts, no log node was excluded in its first nine min
 | the new leader refused requests during its election | it queues those of producers and workers |
 
 The Java client forgets a hint's epoch at any Metadata response without one, so Metadata now has epochs. They are the topology's version: a shard's own epoch starts again when a topic is
-deleted and created, and a client ignores lower ones. Batches have no epoch, so consumers validate no position. Forwarding batches to the new leader was only reasoned about: a client that gets no error keeps its old leader.
+deleted and created, and a client ignores lower ones. Batches have no epoch, so consumers validate no position. Forwarding batches to the new leader was only reasoned about: a client that gets no error keeps its old leader. Release 0.7.0 [builds it](forwarding.md).
 
 **No gain in latency has been shown.** Two clusters ran side by side on one host, with 60,000 events/s, the log in memory, and three drains each. Other programs kept the host busy. Cells are the P99 of the worst second after each drain, in ms;
 undisturbed seconds had about 130.

@@ -15,6 +15,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -72,6 +73,7 @@ public final class FaultDetector {
     private final FormerAddresses formerAddresses;
     private final FailoverMonitor failovers;
     private final RestartWaits restartWaits;
+    private final PendingHandovers handovers = new PendingHandovers(this::recordLeaderChange);
     private final long startTimeMs;
     private final Map<Integer, InputShard> shardsById = new LinkedHashMap<>();
     private final Map<Integer, List<InputShard>> shardsByTopicId = new HashMap<>();
@@ -89,6 +91,8 @@ public final class FaultDetector {
     private static final class InputShard {
         final int topicId;
         String leader = "";
+        long leaderEpoch;
+        boolean isLeaderNewToTopic;
         /** When the shard was last known to be available, by any report. */
         long availableMs;
         /** When its leader, if that is another node, last reported that to this node. */
@@ -136,7 +140,8 @@ public final class FaultDetector {
         rejoinListener = listener;
     }
 
-    public void updateTopology() {
+    /** {@code readTopicIds} are the topics that jobs read. Only their previous leaders forward requests. */
+    public void updateTopology(Set<Integer> readTopicIds) {
         networkUptime.storeNamespace();
         failovers.updateTopology();
         recordLeaders();
@@ -181,16 +186,65 @@ public final class FaultDetector {
             // No host may ever answer the clients that use that address.
             topicsById.keySet().forEach(topicId -> restartWaits.recordWait(topicId, ProducerFailover.NEVER, nowMs));
         }
+        updateLeaders(readTopicIds, nowMs);
+    }
+
+    private void updateLeaders(Set<Integer> readTopicIds, long nowMs) {
+        Set<Map.Entry<Integer, String>> previousLeaders = shardsById.values().stream()
+                .map(shard -> Map.entry(shard.topicId, shard.leader))
+                .collect(Collectors.toSet());
         for (ShardInfo info : node.getTopology().shards()) {
             InputShard shard = shardsById.get(info.id());
             if (shard != null && !shard.leader.equals(info.leader())) {
                 if (!shard.leader.isEmpty()) {
-                    getTopic(shard.topicId).recordFault(Fault.LEADER_CHANGE, nowMs);
+                    getTopic(shard.topicId).leaderChangeMs = nowMs;
+                    shard.isLeaderNewToTopic = !previousLeaders.contains(Map.entry(shard.topicId, info.leader()));
+                    boolean mayBeForwarded = readTopicIds.contains(shard.topicId)
+                            && info.leaderEpoch() == shard.leaderEpoch + 1
+                            && canForward(shard.leader);
+                    handovers.recordLeaderChange(info.id(), info.leaderEpoch(), mayBeForwarded, nowMs);
                 }
                 shard.leader = info.leader();
                 getTopic(shard.topicId).leadingTimesMs.put(shard.leader, leadersRecordedMs);
             }
+            if (shard != null) {
+                shard.leaderEpoch = info.leaderEpoch();
+            }
         }
+        handovers.retainShards(shardsById.keySet());
+    }
+
+    private boolean canForward(String nodeId) {
+        PeerPresence peer = peersById.get(nodeId);
+        return node.getTopology().supportsVersion(VersionRange.VERSION_8)
+                && node.isAlive(nodeId)
+                && (peer == null || peer.isAnswering(pauses.getRunningTimeMs()));
+    }
+
+    private void recordLeaderChange(int shardId) {
+        InputShard shard = shardsById.get(shardId);
+        if (shard != null) {
+            getTopic(shard.topicId).recordFault(Fault.LEADER_CHANGE, getTimeMs());
+        }
+    }
+
+    /** A delay without a duration holds nothing, but explains the backlog of a producer that no reader knows yet. */
+    public void recordDelay(int topicId) {
+        getTopic(topicId).recordFault(Fault.DELAY, getTimeMs());
+    }
+
+    public boolean hasIrregularProducers(int topicId) {
+        return getTopic(topicId).getIrregularForMs(getTimeMs()) > 0;
+    }
+
+    /** Whether the shard's leader led no shard of the topic before, so that producers may have no connection to it. */
+    public boolean isLeaderNewToTopic(int shardId) {
+        InputShard shard = shardsById.get(shardId);
+        return shard != null && shard.isLeaderNewToTopic;
+    }
+
+    public PendingHandovers getHandovers() {
+        return handovers;
     }
 
     /** Also precedes each change of the leaders. */
@@ -217,6 +271,7 @@ public final class FaultDetector {
     /** {@code availableShardIds} are the input shards that this node leads and that accept batches. */
     public void handleTick(List<Integer> availableShardIds) {
         formerAddresses.pingAddresses();
+        handovers.expireHandovers(getTimeMs());
         clientQueues.removeDrainedQueues();
         availableShardIds.forEach(shardId -> markAvailable(shardId, node.getId()));
         blockedTopicIds = topicsById.keySet().stream()

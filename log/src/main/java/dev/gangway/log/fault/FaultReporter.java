@@ -41,8 +41,11 @@ public final class FaultReporter {
     private long delayReportMs;
     private long nextQueueReportMs = Long.MIN_VALUE;
 
-    /** {@code clockAgeMs} is the time since the shard's last entry, or -1 for a new shard, which has delayed nobody. */
-    public FaultReporter(FaultDetector detector, Leader leader, int topicId, long clockAgeMs) {
+    /**
+     * @param clockAgeMs the time since the shard's last entry, or -1 for a new shard, which has delayed nobody
+     * @param forwarded whether the previous leader forwards its requests, so that to producers the change was only a pause
+     */
+    public FaultReporter(FaultDetector detector, Leader leader, int topicId, long clockAgeMs, boolean forwarded) {
         this.detector = detector;
         this.leader = leader;
         this.topicId = topicId;
@@ -52,7 +55,8 @@ public final class FaultReporter {
         reportedTimesMs.putAll(topic.getLastTimesMs());
         if (clockAgeMs >= 0) {
             reportedTimesMs.values().removeIf(timeMs -> timeMs >= lastEntryMs);
-            pendingFaults.add(Fault.LEADER_CHANGE);
+            addIf(pendingFaults, Fault.LEADER_CHANGE, !forwarded);
+            seenPauseMs -= forwarded && clockAgeMs > COMMIT_STALL_MS ? clockAgeMs : 0;
             boolean restarted = detector.getStartTimeMs() >= lastEntryMs;
             addIf(pendingFaults, Fault.RECONNECT, restarted);
             detector.checkForReboot(topic, clockAgeMs);
@@ -151,12 +155,13 @@ public final class FaultReporter {
         // Responses are in order, so another shard's stall also blocks a connection's records for this one.
         long blockedMs = detector.getClientQueues().findBlockedMs(topicId);
         long stalledMs = Math.max(leader.getStalledMs(), blockedMs);
+        long minStallMs = detector.getClientQueues().isOverdue(topicId) ? 0 : COMMIT_STALL_MS;
         boolean stallContinues = commitStalled || blockedMs > nowMs - delayReportMs;
         long unavailableMs = detector.getUnavailableMs(topicId);
         long silenceMs = detector.findSilenceMs(topic);
 
         Set<Fault> ongoing = EnumSet.noneOf(Fault.class);
-        addIf(ongoing, Fault.DELAY, wasDelayed ? stallContinues : stalledMs > Math.max(COMMIT_STALL_MS, minDelayMs));
+        addIf(ongoing, Fault.DELAY, wasDelayed ? stallContinues : stalledMs > Math.max(minStallMs, minDelayMs));
         addIf(ongoing, Fault.UNAVAILABLE, unavailableMs > 0);
         addIf(ongoing, Fault.NO_SPACE, topic.lacksSpace(nowMs));
         addIf(ongoing, Fault.SILENT_NODE, silenceMs != NO_SILENCE);

@@ -2,6 +2,9 @@ package dev.gangway.log.fault;
 
 import static dev.gangway.protocol.log.ProducerIntervals.LONG_GAP_MS;
 
+import dev.gangway.log.storage.Buffers;
+import io.netty.buffer.ByteBuf;
+
 /**
  * One producer's last append and {@linkplain ProducerMonitor run} in each partition of a shard. Its size follows the partitions that the
  * producer has appended to recently.
@@ -87,6 +90,17 @@ final class PartitionRuns {
             staleSlot = staleSlot + 1 == partitionCount ? 0 : staleSlot + 1;
         }
         return oldestMs;
+    }
+
+    void writeState(ByteBuf output) {
+        Buffers.writeLongs(output, slots);
+        output.writeInt(usedSlotCount).writeInt(lastPartitionIndex);
+    }
+
+    void readState(ByteBuf input) {
+        slots = Buffers.readLongs(input);
+        usedSlotCount = input.readInt();
+        lastPartitionIndex = input.readInt();
     }
 
     long getSlotBytes() {

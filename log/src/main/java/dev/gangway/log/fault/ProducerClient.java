@@ -6,8 +6,12 @@ package dev.gangway.log.fault;
  * @param requestTimeoutMs the client's own only in Java
  * @param requestLimit how many unanswered requests the client is known to allow; 1 unless it has recently had several
  */
-public record ProducerClient(Kind kind, int requestTimeoutMs, int requestLimit) {
+public record ProducerClient(Kind kind, int requestTimeoutMs, int requestLimit, boolean usesTls) {
     public static final ProducerClient UNKNOWN = new ProducerClient(Kind.OTHER, 0, 1);
+
+    public ProducerClient(Kind kind, int requestTimeoutMs, int requestLimit) {
+        this(kind, requestTimeoutMs, requestLimit, false);
+    }
 
     /** How a client leaves a silent node. */
     public enum Kind {

@@ -6,12 +6,14 @@ import static dev.gangway.protocol.log.ProducerIntervals.REGULAR_GAP_MS;
 
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.RecordBatches;
+import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -139,6 +141,44 @@ public final class ProducerMonitor {
             return PRODUCER_BYTES + runs.getSlotBytes();
         }
 
+        void writeState(ByteBuf output) {
+            runs.writeState(output);
+            pauseLimiter.writeState(output);
+            batchLimiter.writeState(output);
+            output.writeLong(oldestAppendMs)
+                    .writeLong(lastAppendMs)
+                    .writeLong(resumeMs)
+                    .writeLong(longPauseEndMs)
+                    .writeLong(firstIdleGapMs)
+                    .writeLong(lastIdleGapMs)
+                    .writeLong(coveringSinceMs)
+                    .writeLong(irregularAfterMs)
+                    .writeLong(irregularSinceMs)
+                    .writeLong(appendCount)
+                    .writeBoolean(continuous)
+                    .writeBoolean(hasBeenRegular)
+                    .writeBoolean(wasBlocked);
+        }
+
+        void readState(ByteBuf input) {
+            runs.readState(input);
+            pauseLimiter.readState(input);
+            batchLimiter.readState(input);
+            oldestAppendMs = input.readLong();
+            lastAppendMs = input.readLong();
+            resumeMs = input.readLong();
+            longPauseEndMs = input.readLong();
+            firstIdleGapMs = input.readLong();
+            lastIdleGapMs = input.readLong();
+            coveringSinceMs = input.readLong();
+            irregularAfterMs = input.readLong();
+            irregularSinceMs = input.readLong();
+            appendCount = input.readLong();
+            continuous = input.readBoolean();
+            hasBeenRegular = input.readBoolean();
+            wasBlocked = input.readBoolean();
+        }
+
         /** Follows {@link PartitionRuns#extendRun}, and returns whether the producer covers the shard, or did until it was blocked. */
         boolean recordAppend(long previousPartitionAppendMs, boolean followsStall, long timeMs) {
             appendCount += timeMs > lastAppendMs ? 1 : 0;
@@ -264,6 +304,50 @@ public final class ProducerMonitor {
         if (timeMs - appendTimeMs > REGULAR_GAP_MS && timeMs - stallEndMs > REGULAR_GAP_MS) {
             stallStartMs = appendTimeMs;
             stallEndMs = timeMs;
+        }
+    }
+
+    /** For the next leader, which knows each connection by the result of {@code connectionIdMapper}. */
+    public void writeState(ByteBuf output, LongUnaryOperator connectionIdMapper) {
+        output.writeLong(irregularForMs)
+                .writeLong(firstAppendMs)
+                .writeLong(firstStartMs)
+                .writeLong(lastStartMs)
+                .writeLong(stallStartMs)
+                .writeLong(stallEndMs);
+        eventLimiter.writeState(output);
+        silences.writeState(output);
+        output.writeInt(resumedProducerIds.size());
+        resumedProducerIds.forEach(output::writeLong);
+        output.writeInt(producers.size());
+        for (Producer producer : producers.values()) {
+            output.writeLong(producer.id).writeLong(connectionIdMapper.applyAsLong(producer.connectionId));
+            producer.writeState(output);
+        }
+    }
+
+    /** Requires a monitor without producers. */
+    public void readState(ByteBuf input) {
+        irregularForMs = input.readLong();
+        firstAppendMs = input.readLong();
+        firstStartMs = input.readLong();
+        lastStartMs = input.readLong();
+        stallStartMs = input.readLong();
+        stallEndMs = input.readLong();
+        eventLimiter.readState(input);
+        silences.readState(input);
+        for (int count = input.readInt(); count > 0; count--) {
+            resumedProducerIds.add(input.readLong());
+        }
+        for (int count = input.readInt(); count > 0; count--) {
+            Producer producer = new Producer(input.readLong(), partitionCount, NEVER);
+            linkConnection(producer, input.readLong());
+            producer.readState(input);
+            producers.put(producer.id, producer);
+            sizeBytes += producer.getSizeBytes();
+            if (producer.continuous) {
+                continuousProducers.add(producer);
+            }
         }
     }
 

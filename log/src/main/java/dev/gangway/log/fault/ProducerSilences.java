@@ -2,6 +2,7 @@ package dev.gangway.log.fault;
 
 import static dev.gangway.protocol.log.ProducerIntervals.PAUSE_MS;
 
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -35,6 +36,23 @@ final class ProducerSilences {
         Iterator<Long> oldestFirst =
                 (silenceStartsMs.isEmpty() ? appendTimesByProducerIdMs.values() : silenceStartsMs).iterator();
         return oldestFirst.hasNext() ? timeMs - oldestFirst.next() : 0;
+    }
+
+    void writeState(ByteBuf output) {
+        output.writeInt(appendTimesByProducerIdMs.size());
+        appendTimesByProducerIdMs.forEach(
+                (producerId, timeMs) -> output.writeLong(producerId).writeLong(timeMs));
+        output.writeInt(silenceStartsMs.size());
+        silenceStartsMs.forEach(output::writeLong);
+    }
+
+    void readState(ByteBuf input) {
+        for (int count = input.readInt(); count > 0; count--) {
+            appendTimesByProducerIdMs.put(input.readLong(), input.readLong());
+        }
+        for (int count = input.readInt(); count > 0; count--) {
+            silenceStartsMs.add(input.readLong());
+        }
     }
 
     private void updateSilences(long timeMs) {

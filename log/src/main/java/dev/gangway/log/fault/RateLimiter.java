@@ -1,5 +1,7 @@
 package dev.gangway.log.fault;
 
+import io.netty.buffer.ByteBuf;
+
 /** A leaky bucket that allows {@code burstCount} occurrences at once, and one for each {@code intervalMs} after that. */
 final class RateLimiter {
     private final long intervalMs;
@@ -14,6 +16,14 @@ final class RateLimiter {
     /** The excess is capped at {@code burstCount}, so that the limiter recovers soon after any history. */
     void recordOccurrence(long nowMs) {
         emptyAtMs = Math.min(Math.max(emptyAtMs, nowMs) + intervalMs, nowMs + 2 * burstCount * intervalMs);
+    }
+
+    void writeState(ByteBuf output) {
+        output.writeLong(emptyAtMs);
+    }
+
+    void readState(ByteBuf input) {
+        emptyAtMs = input.readLong();
     }
 
     boolean isWithinLimit(long nowMs) {

@@ -48,6 +48,10 @@ final class TopicFaults {
     /** The age of the batch in the last recorded refusal. */
     long refusedAgeMs;
 
+    /** The last change of a leader, also one that was no fault. */
+    @Nullable
+    Long leaderChangeMs;
+
     boolean written;
 
     private final Map<Fault, Long> lastTimesMs = new EnumMap<>(Fault.class);
@@ -71,7 +75,7 @@ final class TopicFaults {
      * producers find the new leader one by one, each with a hold of its own.
      */
     boolean updateLeaderRefresh(long nowMs) {
-        Long changeMs = lastTimesMs.get(Fault.LEADER_CHANGE);
+        Long changeMs = leaderChangeMs;
         if (changeMs != null
                 && leaderRefreshEndMs < changeMs + LEADER_DISCOVERY_MS
                 && nowMs - changeMs < MAX_METADATA_AGE_MS

@@ -29,6 +29,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the entries of an input shard during one term: producers' batches, clock entries and log events.
@@ -57,11 +58,21 @@ public final class InputWriter {
     private final ProducerMonitor producers;
 
     private final List<Long> closedProducerIds = new ArrayList<>();
+    private boolean finished;
 
     private record Answer(Consumer<ProduceResult> callback, ProduceResult result) {}
 
-    /** {@code readClockListener} runs when {@link #getReadClockMs} advances without a commit. */
-    public InputWriter(NodeServices services, Leader leader, TopicInfo topic, int shardId, Runnable readClockListener) {
+    /**
+     * @param previous null unless the previous leader forwards its requests
+     * @param readClockListener runs when {@link #getReadClockMs} advances without a commit
+     */
+    public InputWriter(
+            NodeServices services,
+            Leader leader,
+            TopicInfo topic,
+            int shardId,
+            @Nullable TermEnd previous,
+            Runnable readClockListener) {
         this.services = services;
         node = services.node();
         missingSequences = new MissingSequences(node::getNanoTime);
@@ -71,8 +82,10 @@ public final class InputWriter {
         state = leader.getStore().getState();
         memory = leader.getStore().getMemory();
         topicId = topic.id();
-        producers = new ProducerMonitor(topic, shardId);
-        readClock = new ReadClock(node.getLoop(), leader, services.faults(), producers, topicId, readClockListener);
+        producers = previous == null ? new ProducerMonitor(topic, shardId) : previous.producers();
+        long readClockMs = previous == null ? state.getClockMs() : previous.readClockMs();
+        readClock = new ReadClock(
+                node.getLoop(), leader, services.faults(), producers, topicId, readClockMs, readClockListener);
         readTimer = new ReadTimer(node.getLoop(), clock::getTimeMs, this::advanceClockTo);
         cadence = new InputCadence(node.getNanoTime());
         SlowSyncGate gate = new SlowSyncGate(node.getLoop(), leader, services.faults(), topicId);
@@ -86,7 +99,7 @@ public final class InputWriter {
         long clockAgeMs = state.getClockMs() == 0
                 ? -1
                 : services.faults().correctClockAgeMs(shardId, clock.getTimeMs() - state.getClockMs());
-        faults = new FaultReporter(services.faults(), leader, topicId, clockAgeMs);
+        faults = new FaultReporter(services.faults(), leader, topicId, clockAgeMs, previous != null);
         if (hasRecords(topic, shardId)) {
             faults.recordAppend();
         }
@@ -113,6 +126,31 @@ public final class InputWriter {
             partitions.set(partition);
         }
         appendEntry(connectionId, client, batches.subList(firstIndex, batches.size()));
+    }
+
+    /** Writes the events that are due, and a clock entry, so that the next leader knows when this one stopped. */
+    public TermEnd finishTerm() {
+        leader.appendEntry(leader.allocateEntry(EntryType.CLOCK, 0), advanceClock(), 0);
+        close();
+        return new TermEnd(state.getClockMs(), readClock.getTimeMs(), producers);
+    }
+
+    /** A clock entry during a handover would be uncommitted at its end, and be truncated. */
+    public void close() {
+        finished = true;
+    }
+
+    /** Whether the idempotent producer of {@code header} has no reason to retry that batch. */
+    public boolean containsBatch(int partition, ByteBuf header) {
+        int ordinal = state.getPartitions().findOrdinal(topicId, partition);
+        return switch (state.getProducers().checkSequence(ordinal, header, 0).verdict()) {
+            case DUPLICATE, OLD_DUPLICATE, STALE_EPOCH -> true;
+            case NEXT, OUT_OF_ORDER, UNKNOWN_PRODUCER, EVICTED_PRODUCER, TABLE_FULL -> false;
+        };
+    }
+
+    public long getProducerBytes() {
+        return producers.getSizeBytes();
     }
 
     public MissingSequences getSequenceGaps() {
@@ -367,7 +405,7 @@ public final class InputWriter {
      * not at all without readers.
      */
     private long advanceClockTo(long readMs) {
-        if (!leader.isElected()) {
+        if (!leader.isElected() || finished) {
             return state.getClockMs();
         }
         if (state.getClockMs() < readMs) {

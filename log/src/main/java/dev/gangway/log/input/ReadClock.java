@@ -43,6 +43,7 @@ public final class ReadClock {
             FaultDetector faults,
             ProducerMonitor producers,
             int topicId,
+            long initialMs,
             Runnable commitListener) {
         this.loop = loop;
         this.leader = leader;
@@ -51,7 +52,7 @@ public final class ReadClock {
         this.producers = producers;
         this.topicId = topicId;
         this.commitListener = commitListener;
-        timeMs = leader.getStore().getState().getClockMs();
+        timeMs = initialMs;
         committedMs = Math.min(timeMs, leader.getStore().getIndex().getClockMs());
     }
 
@@ -64,6 +65,11 @@ public final class ReadClock {
 
     private long findClientWaitMs(long clockMs) {
         return Math.max(clientQueues.findWaitMs(topicId), producers.findWaitMs(clockMs));
+    }
+
+    /** At least every value that was stored or served. */
+    long getTimeMs() {
+        return timeMs;
     }
 
     /** Every batch that is not yet committed has at least this value. */

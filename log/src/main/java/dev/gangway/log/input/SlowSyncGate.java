@@ -109,7 +109,8 @@ final class SlowSyncGate {
     private boolean expectsRequests(long commitNs) {
         long elapsedMs = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - commitNs);
         return barrier.getReadThroughNs() - commitNs < 0
-                && (elapsedMs < MAX_RESPONSE_WAIT_MS || clientQueues.findBlockedMs(topicId) <= elapsedMs);
+                && (elapsedMs < MAX_RESPONSE_WAIT_MS
+                        || clientQueues.getLocalWaits().findBlockedMs(topicId) <= elapsedMs);
     }
 
     private void resumeFlush() {

@@ -3,8 +3,10 @@ package dev.gangway.log.node;
 import dev.gangway.log.clock.LogClock;
 import dev.gangway.log.fault.FaultDetector;
 import dev.gangway.log.node.PartitionService.AbortReason;
+import dev.gangway.log.node.PartitionService.ProduceResult;
 import dev.gangway.log.node.PartitionService.ProducedBatch;
 import dev.gangway.log.node.PartitionService.Status;
+import dev.gangway.log.replication.ForwardingMessage;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.replication.NodeReport;
 import dev.gangway.log.replication.PeerMonitor;
@@ -50,6 +52,11 @@ public record NodeServices(
         return new NodeServices(node, clock, faults, new DiskBudget(disk, diskLimitBytes), peers, new Semaphore(1));
     }
 
+    public void refuseBatches(long connectionId, int topicId, List<ProducedBatch> batches, Status status) {
+        reportRefusal(connectionId, topicId, batches, status);
+        batches.forEach(batch -> batch.callback().accept(new ProduceResult(status, -1, -1)));
+    }
+
     /** Tells every leader of the topic at once, since their watermarks are about to pass the refused records. */
     public void reportRefusal(long connectionId, int topicId, List<ProducedBatch> batches, Status status) {
         reportRefusal(connectionId, topicId, batches, status, FaultReport.MAX_REFUSED_AGE_MS);
@@ -87,6 +94,12 @@ public record NodeServices(
             }
         }
         reportOverloads();
+    }
+
+    /** Tells every leader of the topic whether the shard's previous leader forwards its requests to this node. */
+    public void reportHandover(int shardId, long leaderEpoch, boolean forwarded) {
+        faults.getHandovers().recordResult(shardId, leaderEpoch, forwarded);
+        peers.broadcastMessage(new ForwardingMessage.HandoverResult(shardId, leaderEpoch, forwarded));
     }
 
     /** Call in each tick. */

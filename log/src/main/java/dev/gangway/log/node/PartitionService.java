@@ -154,7 +154,12 @@ public interface PartitionService {
         }
     }
 
-    record ProduceResult(Status status, long baseOffset, long appendTimeMs) {}
+    /** {@code forwarded} tells that the result is from another node, which leads the partition now. */
+    record ProduceResult(Status status, long baseOffset, long appendTimeMs, boolean forwarded) {
+        public ProduceResult(Status status, long baseOffset, long appendTimeMs) {
+            this(status, baseOffset, appendTimeMs, false);
+        }
+    }
 
     record OffsetRange(Status status, long startOffset, long endOffset) {}
 

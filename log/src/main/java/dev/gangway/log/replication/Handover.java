@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Handover {
     static final long TIMEOUT_MS = 50;
 
+    /** The requests in the previous leader's sockets delay the watermark anyway, and without its end nothing is forwarded. */
+    static final long FORWARDING_TIMEOUT_MS = 250;
+
     private final EventLoop loop;
     private final Consumer<ShardInfo> appointmentConsumer;
     private @Nullable ShardInfo appointment;
@@ -32,9 +35,9 @@ final class Handover {
     }
 
     /** Replaces an appointment that is already deferred, without extending the timeout. */
-    void deferAppointment(ShardInfo newAppointment) {
+    void deferAppointment(ShardInfo newAppointment, long timeoutMs) {
         if (appointment == null) {
-            scheduleEnd(TIMEOUT_MS);
+            scheduleEnd(timeoutMs);
         }
         appointment = newAppointment;
     }

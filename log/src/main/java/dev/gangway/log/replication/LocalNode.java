@@ -143,7 +143,7 @@ public final class LocalNode {
     }
 
     /** Whether the coordinators consider the log node alive. */
-    boolean isAlive(String nodeId) {
+    public boolean isAlive(String nodeId) {
         return getTopology().nodes().stream()
                 .anyMatch(info -> info.alive() && info.id().equals(nodeId));
     }

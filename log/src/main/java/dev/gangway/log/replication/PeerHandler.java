@@ -29,6 +29,7 @@ public final class PeerHandler implements Connection.Listener {
     private final ResponseBudget.Account account;
 
     private long lastMessageNs;
+    private boolean closed;
 
     /** Of the last {@code ReadEntries}. A peer sends the next one only after the response. */
     private ByteBudget.@Nullable Reservation reservation;
@@ -41,6 +42,9 @@ public final class PeerHandler implements Connection.Listener {
         PeerMessage.Pong answerPing(PeerMessage.Ping ping);
 
         void relayRefusal(NodeReport.Refusal refusal);
+
+        /** {@code payload} is released after the call. */
+        void handleForwarding(PeerHandler sender, ForwardingMessage message, ByteBuf payload);
     }
 
     public PeerHandler(LocalNode node, Connection connection, Node owner) {
@@ -62,6 +66,8 @@ public final class PeerHandler implements Connection.Listener {
             sendMessage(owner.answerPing(ping), Unpooled.EMPTY_BUFFER);
         } else if (message instanceof PeerMessage.RelayRefusal request) {
             owner.relayRefusal(request.refusal());
+        } else if (message instanceof ForwardingMessage forwarding) {
+            owner.handleForwarding(this, forwarding, frame);
         } else if (message instanceof PeerMessage.ReadEntries request) {
             releaseReservation();
             reservation = account.reserveBytes(0, FollowerLink.CHUNK_BYTES, granted -> readEntries(request, granted));
@@ -185,13 +191,19 @@ public final class PeerHandler implements Connection.Listener {
         return node.getTopology().clusterId().equals(clusterId) ? owner.findReplica(shardId) : null;
     }
 
-    void sendMessage(PeerMessage message, ByteBuf payload) {
+    public boolean isClosed() {
+        return closed;
+    }
+
+    /** Takes ownership of {@code payload}. */
+    public void sendMessage(PeerMessage message, ByteBuf payload) {
         connection.sendFrame(PeerMessage.encodeFrame(message, node.getAllocator(), payload));
     }
 
     /** A session outlives its connection, harmlessly, until the next fence replaces it. */
     @Override
     public void onClose() {
+        closed = true;
         releaseReservation();
         account.updateUnsentBytes();
         List<FollowerSession> ended = List.copyOf(sessionsById.values());

@@ -11,9 +11,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Messages between log nodes. The first message of a connection gives it one of three purposes: the sessions of a node's leaders with
- * their followers on another node ({@link SessionMessage}), copying entries ({@link ReadEntries}, {@link ListSegments}), or monitoring ({@link Ping}).
+ * their followers on another node ({@link SessionMessage}), copying entries ({@link ReadEntries}, {@link ListSegments}), or monitoring ({@link Ping}), which also carries
+ * {@link ForwardingMessage}s.
  */
-public sealed interface PeerMessage {
+public sealed interface PeerMessage
+        permits ForwardingMessage,
+                PeerMessage.SessionMessage,
+                PeerMessage.KeepAlive,
+                PeerMessage.ReadEntries,
+                PeerMessage.EntryData,
+                PeerMessage.ListSegments,
+                PeerMessage.SegmentList,
+                PeerMessage.Ping,
+                PeerMessage.RelayRefusal,
+                PeerMessage.Pong {
     /** Above every version of the workers' protocol, which shares the port. */
     int VERSION = 134;
 
@@ -31,7 +42,16 @@ public sealed interface PeerMessage {
                     ListSegments.class,
                     SegmentList.class,
                     LowMemory.class,
-                    RelayRefusal.class));
+                    RelayRefusal.class,
+                    ForwardingMessage.StartForwarding.class,
+                    ForwardingMessage.ForwardBatches.class,
+                    ForwardingMessage.ForwardedResults.class,
+                    ForwardingMessage.AwaitRetries.class,
+                    ForwardingMessage.CloseProducer.class,
+                    ForwardingMessage.RequestReadPass.class,
+                    ForwardingMessage.ReadPass.class,
+                    ForwardingMessage.EndForwarding.class,
+                    ForwardingMessage.HandoverResult.class));
 
     /** Belongs to the session of one leader with one follower. The leader's node numbers those of a connection. */
     sealed interface SessionMessage extends PeerMessage {

@@ -32,6 +32,8 @@ public final class PeerMonitor {
     private final BiConsumer<String, PeerEnd> endListener;
     private final Consumer<String> connectTimeoutListener;
     private final Map<String, Peer> peers = new TreeMap<>();
+    private Consumer<ForwardingMessage> forwardingListener = message -> {};
+    private Consumer<String> disconnectListener = peerId -> {};
 
     private final class Peer implements PeerConnection.Listener {
         final String id;
@@ -58,6 +60,10 @@ public final class PeerMonitor {
 
         @Override
         public void onMessage(PeerMessage message, ByteBuf payload) {
+            if (message instanceof ForwardingMessage forwarding) {
+                forwardingListener.accept(forwarding);
+                return;
+            }
             if (!(message instanceof PeerMessage.Pong pong)) {
                 throw new MalformedFrameException(
                         "unexpected " + message.getClass().getSimpleName());
@@ -69,7 +75,9 @@ public final class PeerMonitor {
         }
 
         @Override
-        public void onDisconnect() {}
+        public void onDisconnect() {
+            disconnectListener.accept(id);
+        }
 
         @Override
         public void onPeerEnd(boolean refused) {
@@ -109,6 +117,26 @@ public final class PeerMonitor {
                 sendPing(peer);
             }
         }
+    }
+
+    /** The listeners receive the answers to {@link #sendMessage}, and the id of each peer whose answers may have been lost. */
+    public void setForwardingListeners(Consumer<ForwardingMessage> onMessage, Consumer<String> onDisconnect) {
+        forwardingListener = onMessage;
+        disconnectListener = onDisconnect;
+    }
+
+    /** Takes ownership of {@code payload}. Without a connection, the message is dropped. */
+    public void sendMessage(String peerId, ForwardingMessage message, ByteBuf payload) {
+        Peer peer = peers.get(peerId);
+        if (peer == null) {
+            payload.release();
+        } else {
+            peer.connection.sendMessage(message, payload);
+        }
+    }
+
+    public void broadcastMessage(ForwardingMessage message) {
+        peers.values().forEach(peer -> peer.connection.sendMessage(message));
     }
 
     public void pingPeers() {

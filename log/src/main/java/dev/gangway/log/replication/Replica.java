@@ -139,11 +139,13 @@ public final class Replica implements ShardLog.Listener {
         return term >>> ELECTION_COUNT_BITS;
     }
 
-    public void applyAssignment(ShardInfo newShard) {
+    /** With {@code expectsForwarding}, the election waits longer for the previous leader. */
+    public void applyAssignment(ShardInfo newShard, boolean expectsForwarding) {
+        long timeoutMs = expectsForwarding ? Handover.FORWARDING_TIMEOUT_MS : Handover.TIMEOUT_MS;
         if (isHandingOver()) {
-            handover.deferAppointment(newShard);
-        } else if (!newShard.leader().equals(shard.leader()) && hasWorkingLeader(newShard.leaderEpoch())) {
-            handover.deferAppointment(newShard);
+            handover.deferAppointment(newShard, timeoutMs);
+        } else if (!newShard.leader().equals(shard.leader()) && hasWorkingLeader(newShard.leaderEpoch(), timeoutMs)) {
+            handover.deferAppointment(newShard, timeoutMs);
             if (leader != null) {
                 leader.flushEntries();
                 leader.awaitCommit(committed -> handover.finishHandover());
@@ -155,12 +157,12 @@ public final class Replica implements ShardLog.Listener {
     }
 
     /** Whether a leader of an epoch below {@code leaderEpoch} can probably commit its last entries. */
-    private boolean hasWorkingLeader(long leaderEpoch) {
+    private boolean hasWorkingLeader(long leaderEpoch, long timeoutMs) {
         if (toLeaderEpoch(promisedTerm) >= leaderEpoch) {
             return false;
         }
         return leader != null
-                ? leader.isElected() && leader.getStalledMs() < Handover.TIMEOUT_MS
+                ? leader.isElected() && leader.getStalledMs() < timeoutMs
                 : session != null && session.isConnected() && node.isAlive(shard.leader());
     }
 

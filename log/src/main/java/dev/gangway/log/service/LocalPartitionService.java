@@ -151,45 +151,30 @@ final class LocalPartitionService implements PartitionService {
             List<ProducedBatch> batches,
             boolean requestsRefresh) {
         Shard shard = shards.findShard(shardId);
-        if (shard != null && shard.isBecomingLeader()) {
-            // The producer's other batches wait behind these, as they would after a refusal.
-            services.reportRefusal(connectionId, topicId, batches, Status.NOT_LEADER);
-            shard.submitRequest(new QueuedProduce(
-                    node,
-                    shard,
-                    batches,
-                    () -> appendOrRefuse(connectionId, client, topicId, shard, batches, requestsRefresh)));
-        } else {
-            appendOrRefuse(connectionId, client, topicId, shard, batches, requestsRefresh);
-        }
-    }
-
-    private void appendOrRefuse(
-            long connectionId,
-            ProducerClient client,
-            int topicId,
-            @Nullable Shard shard,
-            List<ProducedBatch> batches,
-            boolean requestsRefresh) {
-        Leader leader = shard == null ? null : shard.getServingLeader();
-        InputWriter writer = shard == null ? null : shard.getInputWriter();
-        if (shard == null
-                || leader == null
-                || writer == null
-                || !leader.hasCapacity()
-                || !shard.admitTimestamp(leader, batches.get(0).data())
-                || requestsRefresh) {
-            refuseBatches(connectionId, topicId, batches, Status.NOT_LEADER);
-        } else if (!shard.hasSpace() || !shard.admitInput(topicId, batches)) {
-            refuseBatches(connectionId, topicId, batches, Status.NO_SPACE);
-        } else if (leader.getMemoryLimits().isIndexFull()) {
-            refuseBatches(connectionId, topicId, batches, Status.NO_MEMORY);
-        } else {
-            writer.appendBatches(connectionId, client, batches);
+        if (shard == null) {
+            services.refuseBatches(connectionId, topicId, batches, Status.NOT_LEADER);
             return;
         }
-        if (writer != null) {
-            writer.getSequenceGaps().forgetRefusals();
+        if (!requestsRefresh
+                && shard.getForwarding().forwardBatches(connectionId, client, batches, isIdempotent(batches))) {
+            return;
+        }
+        long socketReadNs = services.faults().getReadBarrier().getReadThroughNs();
+        Runnable append = () -> shard.getForwarding().submitDirectBatches(connectionId, batches, socketReadNs, () -> {
+            if (requestsRefresh) {
+                shard.refuseBatches(connectionId, topicId, batches, Status.NOT_LEADER);
+            } else {
+                shard.appendOrRefuse(connectionId, client, topicId, batches);
+            }
+        });
+        if (shard.isBecomingLeader()) {
+            if (!shard.expectsForwarding()) {
+                // The producer's other batches wait behind these, as they would after a refusal.
+                services.reportRefusal(connectionId, topicId, batches, Status.NOT_LEADER);
+            }
+            shard.submitRequest(new QueuedProduce(node, shard, batches, append));
+        } else {
+            append.run();
         }
     }
 
@@ -197,11 +182,6 @@ final class LocalPartitionService implements PartitionService {
     private static boolean isIdempotent(List<ProducedBatch> batches) {
         ByteBuf data = batches.get(0).data();
         return ProducerTable.hasSequence(data, data.readerIndex());
-    }
-
-    private void refuseBatches(long connectionId, int topicId, List<ProducedBatch> batches, Status status) {
-        services.reportRefusal(connectionId, topicId, batches, status);
-        batches.forEach(batch -> batch.callback().accept(InputWriter.createRefusal(status)));
     }
 
     @Override
@@ -231,6 +211,8 @@ final class LocalPartitionService implements PartitionService {
             InputWriter writer = shard.getInputWriter();
             if (orderly && writer != null) {
                 writer.closeConnection(connectionId);
+            } else if (orderly) {
+                shard.getForwarding().closeConnection(connectionId);
             }
         }
     }

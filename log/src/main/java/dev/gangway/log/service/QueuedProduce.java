@@ -27,7 +27,7 @@ final class QueuedProduce implements WaitingRequests.Request {
 
     @Override
     public boolean tryComplete() {
-        if (shard.isBecomingLeader() && node.getElapsedMs(startNs) < TIMEOUT_MS) {
+        if (shard.isBecomingLeader() && (node.getElapsedMs(startNs) < TIMEOUT_MS || shard.expectsForwarding())) {
             return false;
         }
         finishRequest();
@@ -47,6 +47,10 @@ final class QueuedProduce implements WaitingRequests.Request {
 
     @Override
     public int getMemoryBytes() {
+        return computeMemoryBytes(batches);
+    }
+
+    static int computeMemoryBytes(List<ProducedBatch> batches) {
         return WaitingRequests.REQUEST_BYTES
                 + batches.stream()
                         .mapToInt(batch -> batch.data().readableBytes())

@@ -1,8 +1,10 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.fault.ProducerClient;
 import dev.gangway.log.input.InputWriter;
 import dev.gangway.log.node.NodeServices;
 import dev.gangway.log.node.PartitionService.ProducedBatch;
+import dev.gangway.log.node.PartitionService.Status;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.ReadOffset;
@@ -36,6 +38,7 @@ final class Shard implements BudgetedShard {
     private final WaitingRequests waitingRequests;
     private List<TopicInfo> topics = List.of();
     private final ShardRetention retention;
+    private final ShardForwarding forwarding;
     private @Nullable JobFence jobFence;
     private @Nullable Leader electedLeader;
     private @Nullable InputWriter inputWriter;
@@ -62,6 +65,7 @@ final class Shard implements BudgetedShard {
         this.changeListener = changeListener;
         waitingRequests = new WaitingRequests(services.node());
         replica = new Replica(services.node(), info, files, segmentBytes, healthy, this::handleChange);
+        forwarding = new ShardForwarding(services, this);
         retention = new ShardRetention(services, replica, segmentBytes);
     }
 
@@ -76,7 +80,8 @@ final class Shard implements BudgetedShard {
         retention.setPolicy(new RetentionPolicy(info, shardTopics, pins));
         updateSpace();
         replica.setReadOffsets(listReadOffsets(pins));
-        replica.applyAssignment(info);
+        forwarding.applyAssignment(info);
+        replica.applyAssignment(info, expectsForwarding());
     }
 
     private List<ReadOffset> listReadOffsets(List<RetentionPin> pins) {
@@ -118,9 +123,19 @@ final class Shard implements BudgetedShard {
         if (elected != electedLeader) {
             electedLeader = elected;
             boolean input = getInfo().kind() == TopicKind.INPUT;
+            if (inputWriter != null) {
+                inputWriter.close();
+                inputWriter = null;
+                forwarding.endTerm();
+            }
             inputWriter = elected != null && input && !topics.isEmpty()
                     ? new InputWriter(
-                            services, elected, topics.get(0), getInfo().id(), waitingRequests::retryRequests)
+                            services,
+                            elected,
+                            topics.get(0),
+                            getInfo().id(),
+                            forwarding.startTerm(elected),
+                            waitingRequests::retryRequests)
                     : null;
             jobWriter = elected != null && !input
                     ? new JobWriter(elected, getInfo().kind(), services.clock(), services.node()::getNanoTime)
@@ -180,8 +195,40 @@ final class Shard implements BudgetedShard {
                                 : report.refusedShardIds().contains(getInfo().id()));
     }
 
+    void appendOrRefuse(long connectionId, ProducerClient client, int topicId, List<ProducedBatch> batches) {
+        Leader leader = getServingLeader();
+        if (leader == null
+                || inputWriter == null
+                || !leader.hasCapacity()
+                || !admitTimestamp(leader, batches.get(0).data())) {
+            refuseBatches(connectionId, topicId, batches, Status.NOT_LEADER);
+        } else if (!hasSpace() || !admitInput(topicId, batches)) {
+            refuseBatches(connectionId, topicId, batches, Status.NO_SPACE);
+        } else if (leader.getMemoryLimits().isIndexFull()) {
+            refuseBatches(connectionId, topicId, batches, Status.NO_MEMORY);
+        } else {
+            inputWriter.appendBatches(connectionId, client, batches);
+        }
+    }
+
+    void refuseBatches(long connectionId, int topicId, List<ProducedBatch> batches, Status status) {
+        services.refuseBatches(connectionId, topicId, batches, status);
+        if (inputWriter != null) {
+            inputWriter.getSequenceGaps().forgetRefusals();
+        }
+    }
+
+    /** Whether a change of the leader is in progress whose previous leader will probably forward its requests. */
+    boolean expectsForwarding() {
+        return services.faults().getHandovers().isPending(getInfo().id());
+    }
+
+    ShardForwarding getForwarding() {
+        return forwarding;
+    }
+
     /** See {@code LogClock.admitTimestamp}. */
-    boolean admitTimestamp(Leader leader, ByteBuf batch) {
+    private boolean admitTimestamp(Leader leader, ByteBuf batch) {
         return services.clock()
                 .admitTimestamp(
                         batch.getLong(batch.readerIndex() + RecordBatches.MAX_TIMESTAMP_OFFSET),
@@ -218,6 +265,7 @@ final class Shard implements BudgetedShard {
 
     void close() {
         replica.close();
+        forwarding.close();
         waitingRequests.rejectRequests();
     }
 
@@ -259,7 +307,7 @@ final class Shard implements BudgetedShard {
     }
 
     /** Whether {@code batches} fit into the topic's retry allowance, if it has one. If so, they count as appended. */
-    boolean admitInput(int topicId, List<ProducedBatch> batches) {
+    private boolean admitInput(int topicId, List<ProducedBatch> batches) {
         return services.budget()
                 .admitInput(
                         topicId,

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntToLongFunction;
 
 /** Operations on byte buffers that several formats share. */
@@ -43,7 +44,8 @@ public final class Buffers {
     }
 
     public static long[] readLongs(ByteBuf input) {
-        long[] values = new long[input.readInt()];
+        int count = input.readInt();
+        long[] values = new long[Objects.checkIndex(count, input.readableBytes() / Long.BYTES + 1)];
         Arrays.setAll(values, index -> input.readLong());
         return values;
     }

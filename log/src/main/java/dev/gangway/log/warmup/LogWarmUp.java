@@ -49,10 +49,11 @@ public final class LogWarmUp {
      */
     public static void start(EventLoop loop, ByteBufAllocator allocator, int roundCount, Runnable completionListener) {
         Network network = new InMemoryNetwork(loop, allocator);
-        loop.executeTask(() -> new ScratchCluster(
+        Runnable startRounds = () -> new ScratchCluster(
                         new Environment(loop, network),
                         () -> new LogWarmUp(network, roundCount, completionListener).sendHandshake())
-                .start());
+                .start();
+        loop.executeTask(() -> new HandoverWarmUp(loop, allocator, startRounds).start());
     }
 
     private Connection openConnection(Address address, Consumer<ByteBuf> responseHandler) {

@@ -6,12 +6,15 @@ import dev.gangway.log.node.LogNodeConfig;
 import dev.gangway.protocol.cluster.JobFence;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.RetentionPin;
+import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.wire.VersionRange;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.Environment;
@@ -30,7 +33,7 @@ final class ScratchCluster {
     static final TopicInfo OUTPUT_TOPIC = createTopic(2, TopicKind.OUTPUT);
     static final LogNodeInfo LEADER = createNodeInfo("leader", 0);
 
-    private static final List<LogNodeInfo> NODES = List.of(LEADER, createNodeInfo("follower", 1));
+    static final List<LogNodeInfo> NODES = List.of(LEADER, createNodeInfo("follower", 1));
     private static final List<TopicInfo> TOPICS = List.of(INPUT_TOPIC, OUTPUT_TOPIC);
     static final String CLUSTER_ID = "warm-up";
 
@@ -43,6 +46,8 @@ final class ScratchCluster {
     private final Runnable readyListener;
     private final Map<String, Session> sessionsByNodeId = new TreeMap<>();
     private final Map<Integer, Long> fencesByLedShardId = new TreeMap<>();
+    private LogNodeInfo leader = LEADER;
+    private long leaderEpoch = 1;
     private boolean ready;
 
     private record Session(Connection connection, long incarnation) {}
@@ -103,12 +108,21 @@ final class ScratchCluster {
         }
     }
 
+    /** Moves both shards. */
+    void appointLeader(LogNodeInfo node) {
+        leader = node;
+        leaderEpoch++;
+        publishAssignment();
+    }
+
     private void publishAssignment() {
         List<ShardInfo> shards = TOPICS.stream().map(this::createShardInfo).toList();
         broadcastMessage(new CoordinatorMessage.LogAssignment(
-                new LogTopology(CLUSTER_ID, 1, NODES, TOPICS, shards),
+                new LogTopology(
+                        CLUSTER_ID, leaderEpoch, NODES, TOPICS, shards, ShardDeletions.NONE, VersionRange.VERSION_8),
                 List.of(new JobFence(JOB_ID, FENCE, 0, false)),
-                List.of(),
+                // Only a topic that a job reads is forwarded. This pin retains nothing.
+                List.of(new RetentionPin("job", INPUT_TOPIC.id(), new long[0], Long.MAX_VALUE)),
                 List.of()));
     }
 
@@ -118,9 +132,9 @@ final class ScratchCluster {
                 topic.kind(),
                 topic.kind() == TopicKind.INPUT ? 0 : JOB_ID,
                 NODES.stream().map(LogNodeInfo::id).toList(),
-                LEADER.id(),
-                Objects.requireNonNull(sessionsByNodeId.get(LEADER.id())).incarnation,
-                1,
+                leader.id(),
+                Objects.requireNonNull(sessionsByNodeId.get(leader.id())).incarnation,
+                leaderEpoch,
                 sessionsByNodeId.values().stream().map(Session::incarnation).toList(),
                 List.of());
     }

@@ -113,14 +113,18 @@ public final class ClientView {
 
     /** Null unless a partition's response with {@code errorCode} can name a new leader, or carry a redirect that is due. */
     public @Nullable LeaderHint pollHint(ClusterView currentView, int shardId, short errorCode) {
+        return pollHint(currentView, shardId, errorCode == Errors.NOT_LEADER_OR_FOLLOWER.code());
+    }
+
+    /** {@code hasMoved} tells that the partition's request was refused or forwarded. */
+    public @Nullable LeaderHint pollHint(ClusterView currentView, int shardId, boolean hasMoved) {
         if (!carriesHints) {
             return null;
         }
         updateView(currentView);
-        boolean isRefused = errorCode == Errors.NOT_LEADER_OR_FOLLOWER.code();
         boolean isRedirectDue = canRedirect(currentView)
                 && !(lostBrokerIds.isEmpty() && earlierBrokerIds.isEmpty() && unusableBrokerIds.isEmpty());
-        LogNodeInfo leader = isRefused || isRedirectDue ? currentView.findLiveLeader(shardId) : null;
+        LogNodeInfo leader = hasMoved || isRedirectDue ? currentView.findLiveLeader(shardId) : null;
         if (leader == null || (currentView.isLocal(leader) && !isRedirectDue)) {
             return null;
         }

@@ -207,6 +207,10 @@ final class KafkaConnection implements Connection.Listener {
         return connection.getPeerHost();
     }
 
+    boolean usesTls() {
+        return connection.getPeerIdentity().certificateExpiryMs() != null;
+    }
+
     Permissions getPermissions() {
         return connection.getPeerIdentity().permissions();
     }

@@ -72,6 +72,10 @@ public final class KafkaRequest<T extends ApiMessage> {
         return getPermissions().hasRole(role);
     }
 
+    public boolean usesTls() {
+        return connection.usesTls();
+    }
+
     public Permissions getPermissions() {
         return connection.getPermissions();
     }
