@@ -21,7 +21,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -279,9 +280,11 @@ class CoarseSlideTest {
     }
 
     /** Returns when the coordinator has taken the command, which has not taken effect yet. */
-    private void startCommand(Consumer<AdminService> command) {
+    private void startCommand(Function<AdminService, CompletableFuture<?>> command) {
         var endpoint = base.cluster.chooseAdminEndpoint();
-        endpoint.loop().executeTask(() -> command.accept(endpoint.service()));
+        endpoint.loop().executeTask(() -> {
+            var unused = command.apply(endpoint.service());
+        });
         base.simulator.runFor(Duration.ofMillis(1));
     }
 
