@@ -21,6 +21,8 @@ Sizes are those of a reader for 10 of 150 members, each with a limit of 1 GiB. I
 
 An attempt's first barrier of input is sent as before, so the first rows after a restart wait for nothing. A group of up to 16 members has the same windows as before, and so has a log of up to four nodes.
 
+At full size they gave [11M events/s](../measurements/drain.md#after-the-changes), together with other changes and on better hosts. No run there separates them.
+
 ### The simulation
 
 Six members in two cells drain 150,000 records with limits of 8 MiB. Their connections deliver once in 100 ms, and those of the log at once. Simulated time has no CPU cost, so only windows show.
@@ -48,7 +50,12 @@ Three models in a row showed no gain, with a slow network, paused processes and 
 - A log node that is saturated by a drain has twice the rows queued before a producer's batch.
 - A job with a partition that lags by 10,000 records sends a barrier up to 150 ms later.
 
-## What could not be measured here
+## On one host
 
-The kernel had no `netem`, and the host lost a third of its CPU time to steal. A model of 10 workers in two cells drained only 0.25M events/s there, with five loops waiting for a CPU, so it compared nothing.
-`benchmarks/drain` is that model without its forced cells.
+The kernel had no `netem`, and other work and steal took much of the host's CPU time. So these single pairs on 8 CPUs show no regression, and nothing more. All were exact.
+
+| | before | now |
+|---|---|---|
+| `benchmarks/drain` with 6 workers, forced into two cells with the budgets of 150; events/s | 420,000 | 443,000 |
+| its workers' and log loops' CPU time, µs per event | 4.3; 2.1 | 4.1; 1.8 |
+| `benchmarks/isolation`: the live job's P99 in the median second, alone and beside the drain, ms | 708; 461 | 372; 268 |

@@ -46,3 +46,26 @@ The last reader was on a host that got about a quarter of the CPU time that it a
 3. It decoded responses in order of arrival. One of its two shards was 27 s ahead of the other.
 
 [The decision](../decisions/drain-rate.md) has the changes.
+
+## After the changes
+
+One run with the same layout, on other hosts with less steal, and with two of the 15 worker hosts left out. It also had the changes to restores, placement and holds, so it shows their sum. The recount was exact, and no record was late.
+The first row came after 3 s, and the job had caught up after **19 s**. The sources passed 60 s of input in 11 s, which is **11M events/s**. Consumers got 6M to 13M card rows in all but one second, which had 2.7M.
+
+| step, median ms after the last reader's barrier | half | 90% | last | the last was on one of two hosts |
+|---|---|---|---|---|
+| a reader's barrier | -720 | -335 | 0 | always |
+| first shuffle | 5 | 15 | 35 | |
+| deduplication | 16 | 48 | 525 | 49 of 55 times |
+| second shuffle | 539 | 590 | 654 | |
+| windows | 557 | 608 | 758 | 33 of 55 |
+| append | 630 | 892 | 1,547 | 35 of 55 |
+
+A member had 175 barriers for 55 s of input. At the former rate, it would have had about 2,100.
+
+| what stands in the way of 15M | measured, as means of an interval around the drain |
+|---|---|
+| the log hosts' network | the busiest thread of a leader's tunnel took 0.7 to 0.8 of a core. The four hosts that led two shards of a kind sent 300 to 330 MB/s, where the first run's hosts had moved 166 to 434 in a test. An output commit took them 79 to 113 ms, and the others 22 to 68 |
+| the CPU of the last two worker hosts | 5.3 and 6.3 of 8 cores were busy, and their readers waited for a CPU for a third of the time. 1.4 cores compiled code |
+
+Producers delivered 1.9M to 2.1M events in each second. Lookups were answered in each second, at about 40% of their usual rate in a closed loop.

@@ -92,6 +92,32 @@ class JobShardTest {
         assertThat(cluster.readValues(OUTPUT_TOPIC, 1)).containsExactly(50L);
     }
 
+    /** Each request has its own connection. */
+    @Test
+    void linkedPartDoesNotFollowAPartOfAnotherConnection() {
+        assertThat(appendPart(0, 7, LogRequest.PartLink.NO_PART)).isEmpty();
+        assertThat(appendPart(1, 8, 7)).containsExactly(new LogResponse.Refusal(0, new OutputPosition(10, 1)));
+        assertThat(appendPart(1, 9, LogRequest.PartLink.NO_PART)).isEmpty();
+    }
+
+    private List<LogResponse.Refusal> appendPart(int partIndex, long partId, long previousPartId) {
+        ByteBuf batch = JobWorkload.createBatch(10, 0);
+        OutputPosition start = new OutputPosition(10, partIndex);
+        LogRequest.Range range = new LogRequest.Range(
+                OUTPUT_TOPIC,
+                0,
+                OutputPosition.MIN,
+                start,
+                new OutputPosition(10, partIndex + 1),
+                batch.readableBytes());
+        LogRequest request = new LogRequest.LinkedAppend(
+                new LogRequest.Append(1, OUTPUT_SHARD, 1, List.of(range)),
+                List.of(new LogRequest.PartLink(0, partId, previousPartId)));
+        return ((LogResponse.Appended)
+                        cluster.sendRequest(OUTPUT_SHARD, request, batch).response())
+                .refusals();
+    }
+
     @Test
     void streamsOfAPartitionHaveTheirOwnPositionsAndShareItsOffsets() {
         assertThat(appendStreams(Map.of(1, 50L, 254, 20L))).isEmpty();
