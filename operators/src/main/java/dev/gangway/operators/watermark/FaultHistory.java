@@ -18,7 +18,7 @@ final class FaultHistory {
     private final JobSpec.Source source;
     private final FaultHolds holds;
 
-    /** The first batches of a topic can extend its cold start up to this time. */
+    /** The first batches of a topic can extend its cold start, and its backlogs can have long gaps, up to this time. */
     private long coldStartEndMs = Watermarks.MIN;
 
     FaultHistory(JobSpec.Source source, FaultHolds holds) {
@@ -29,7 +29,8 @@ final class FaultHistory {
     /** Returns by how much the report has extended the earlier holds. */
     long observeReport(FaultReport report, long sinceMs, long timeMs) {
         if (holds.isOngoing(Fault.COLD_START) || report.containsFault(Fault.COLD_START)) {
-            coldStartEndMs = timeMs + source.reconnectTimeoutMs() + source.producerTimeoutMs();
+            coldStartEndMs = timeMs
+                    + Math.max(source.failoverTimeoutMs(), source.reconnectTimeoutMs() + source.producerTimeoutMs());
         }
         holds.removeExpiredHolds(sinceMs - EXPIRY_DELAY_MS);
         long suspendedMs = holds.findSuspendedMs(report, sinceMs, timeMs);

@@ -259,6 +259,16 @@ final class FaultHolds {
         }
     }
 
+    /** Whether the topic has had its first record, and the hold of that cold start has not expired. */
+    boolean isStarting() {
+        for (int index = 0; index < holds.size(); index++) {
+            if (holds.get(index).stopped) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Without an error, clients wait only for their queues and for TCP, whose backoff grows with the duration. */
     private long computeWaitMs(Fault fault, long durationMs) {
         return switch (fault) {

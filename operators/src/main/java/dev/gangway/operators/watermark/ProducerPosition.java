@@ -45,6 +45,11 @@ final class ProducerPosition {
                 : Math.min(lastAppendMs, window.findMedianMs());
     }
 
+    /** The number of records since the producer was last current, up to the size of the median's window. */
+    int getUnconfirmedCount() {
+        return window.getCount();
+    }
+
     void resetPosition() {
         window.clearTimes();
         confirmedMs = NONE;

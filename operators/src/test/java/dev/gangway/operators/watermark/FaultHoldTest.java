@@ -12,8 +12,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.protocol.log.WatermarkHold;
+import java.util.Random;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -319,6 +322,60 @@ class FaultHoldTest extends PartitionDriver {
         }
         drainBacklog(10);
         assertThat(lateCount).isZero();
+    }
+
+    /** Starts a topic with a producer whose first batch has {@code recordCount} events, and is {@code delayMs} behind. */
+    private void startBehind(long delayMs, int recordCount) {
+        reportOngoingFaults(COLD_START);
+        advanceTime(10_000);
+        reportOngoingFaults();
+        flags = 0;
+        baseSequence = 0;
+        newestMs = nowMs - delayMs - recordCount;
+        appendNextEvents(recordCount);
+        baseSequence = 1;
+    }
+
+    private void appendNextEvents(int count) {
+        appendEvents(LongStream.rangeClosed(newestMs + 1, newestMs + count).toArray());
+    }
+
+    /** The producer sends a tenth of its events until it is 20 s behind, with gaps of up to five times its delay. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void producerThatFallsBehindAtAColdStartMayHaveLongGaps(long seed) {
+        Random random = new Random(seed);
+        startBehind(300 + random.nextInt(1000), 10);
+        while (nowMs - newestMs < 20_000) {
+            int gapMs = 100 + random.nextInt((int) Math.min(10_000, 5 * (nowMs - newestMs)));
+            advanceTime(gapMs);
+            appendNextEvents(gapMs / 10);
+        }
+        drainBacklog(10);
+        assertThat(lateCount).isZero();
+    }
+
+    /** With few records it may be idle, so only the cold start holds. */
+    @ParameterizedTest
+    @CsvSource({"600, 10, 4900", "600, 7, 2000", "1900, 10, 12000"})
+    void producerThatEndsBehindAtAColdStartHoldsInProportionToItsDelay(long delayMs, int count, long expectedWaitMs) {
+        startBehind(delayMs, count);
+        advanceTime(expectedWaitMs - 200);
+        assertThat(watermark.describeHold()).isNotNull();
+        advanceTime(300);
+        assertFollowsClock();
+    }
+
+    @Test
+    void producerThatHasCaughtUpAfterAColdStartHasTheUsualTimeout() {
+        startBehind(600, 10);
+        flags = RecordBatches.ALL_PARTITIONS_FLAG;
+        drainBacklog(10);
+        produceFreshEvents(4000, 10);
+        advanceTime(1000);
+        appendNextEvents(20);
+        advanceTime(2001);
+        assertFollowsClock();
     }
 
     @Test
