@@ -49,6 +49,37 @@ After a single stall, the gate delays the barriers that follow the slowest one b
 **The first limit on the gate's wait, 20 ms, was too short.** A log node that waited for a CPU missed it, and its read clock then needed the next commit. The wait is now half of the commit's duration, up to 60 ms.
 It ends after 10 ms if a producer has had no response, since that one waits for the deferred flush.
 
+## Real processes
+
+Three alternating pairs at 30,000 events/s on the shared machine, with three single stalls, then 2 s of syncs of 100 ms and 8 s of 250 ms. All six recounts were exact, with no late record. Figures are in ms.
+
+| | before | with both changes |
+|---|---|---|
+| P99 of the card rows | 3,015, 2,965, 2,789 | 1,483, 1,534, 1,490 |
+| the input floor's P99 | 589, 580, 577 | 635, 647, 640 |
+| P99 of the watermark's hold, from the replay | 2,405, 2,505, 2,368 | 438, 370; one run was not replayed |
+
+The floor rises because it begins at the append, and records now wait less before it. Most of the gain there is the regular producers'. The gate alone is in the table above.
+In a quieter run, single stalls of the disks of 60, 100 and 250 ms gave rows that were durable 101, 132 and 289 ms after the end of the disorder, against 58 in the median.
+
+**No gain was shown on a real disk.** The idle host's disk was not slow that day. At 1M events/s, P99 was 179 and 140 before, over floors of 88 and 90, and 182 over 96 in one run with the gate, which then began at 20 ms.
+The other three runs exceeded a time limit that had been set too low. The start at 40 ms followed from that run, and was not measured there.
+
+## The typical path: nothing changed
+
+In those runs, the last shard had a median barrier this long after the end of its disorder:
+
+| until | ms |
+|---|---|
+| every producer had sent a later event to the shard | 7 to 11 |
+| it had done so in every partition | 18 to 21 |
+| the next tick's flush | 22 to 27 |
+| its commit | 26 to 33 |
+| the source had it | 27 to 34 |
+
+Only the 5 ms until the flush are rounding. Ticks every 5 ms would save half of that for twice the syncs, and were not built. The 10 ms between the first two rows are the
+[producer hold](tail-latency.md#the-producer-hold-cannot-be-shortened) of the partition whose last records were the most disordered. The floor's increase since 0.5.0 follows from one flush for each tick, and no row waits for an earlier one.
+
 ## The `delay` hold of other producers stays
 
 A producer that waits for each acknowledgement queues its backlog in the application. It sends one record for each round trip, to any partition, so the log shows no saturated connection, and a partition's reader sees no
