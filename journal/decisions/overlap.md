@@ -26,3 +26,29 @@ The last takes the least code as well. The overlap is in no metadata, since it w
 - The warm-up overlaps every second restart, since the new branch in the path of each record would otherwise deoptimize it on all members at once.
 
 **What failed:** the first version let only workers with an attempt or a preload take part. A spare worker that replaces a slow one has neither, so that overlap always timed out. `OverlapTest` found it.
+
+## Measurements
+
+Three alternating runs on an idle host of 32 cores, with the log in memory, and [the resume's benchmark](suspended-state.md#measurements) on 10 other cores. All were exact, with no late record.
+Each drain moves key groups. The figures are the P99 of the worst second around a move, in ms, of any topic.
+
+```sh
+benchmarks/run --workers 20 --slots 6 --rate 200000 --partitions 60 --max-parallelism 80 --seconds 60 --warm-up 20 --ramp 8 \
+  --log-nodes 1 --coordinators 1 --data-parent /dev/shm --cluster-options='--worker-heap 1g --data-loops 1' \
+  --fault drain:worker-1@30 --fault drain:worker-2@39 --fault drain:worker-3@48
+```
+
+| | first move | second | third | longest stall of each run | median second, which has no move |
+|---|---|---|---|---|---|
+| restart (`65234df5`) | 260, 227, 271 | 277, 204, 193 | 207, 165, 176 | 212, 178, 200 | 127, 115, 116 |
+| overlap | 181, 203, 221 | 140, 142, 124 | 121, 130, 128 | 102, 103, 151 | 115, 119, 116 |
+
+So a later move adds about 15 ms to its second instead of 80, and a process's first about 85 instead of 135. All nine overlaps were continued, after 0.88 to 0.94 s.
+These runs do not separate the index of the copies from the rest. A relay move and a slow worker's restart use the same code, but ran only in the simulation.
+
+## What remains
+
+- The rows still wait from the first member's `Prepare` to the last one's. On 15 hosts with steal, its arrival spread over 160 to 210 ms in three restarts. Members could decode it while the old attempt runs, and switch at `Start`.
+  The workers that leave would then have to run until that message. This was not built, and the decoding's share of that spread is unknown.
+- A move begins about 0.9 s later.
+- Why a process's first move is slower was not traced. The warm-up does not cover the control loop, `JobHost` or the coordinator.

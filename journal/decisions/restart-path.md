@@ -53,7 +53,7 @@ that format, which was also larger. It was removed again; its commit is "Encode 
 ## Not built
 
 - **A planned move without a restart.** The old attempt would stop at a future watermark, while the new one already shuffles the records above it. Each key group would pass from one to the other
-  without an undo. By counting round trips that stalls about 100 ms on several hosts, where a restart needs over 200. It needs two attempts at a time on one loop.
+  without an undo. By counting round trips that stalls about 100 ms on several hosts, where a restart needs over 200. It needs two attempts at a time on one loop. A simpler [overlap](overlap.md) was built later.
 - **A fresh commit before a planned move.** It would save replaying about 130 ms of input, or an estimated 30 ms.
 - **One kind of standby copy.** Stored copies alone stall a group of 4 for 3.6 s, and indexed ones alone cost 0.6 µs per event and 16 bytes per id more ([standby-state.md](standby-state.md)). Neither was
   measured again.

@@ -54,6 +54,8 @@ So one move paid, and one did not; in that run three log nodes were later exclud
 
 With 18 local processes and a `/proc/stat` that reported a ratio of one half to one of them, the move came after 12 s, stalled the rows for 0.8 s on four busy cores, and the recount was exact.
 
+Since then a move [overlaps the running attempt](overlap.md). Its conditions are unchanged.
+
 ## Limits
 
 - The gain is inferred from the first table. No pair of runs isolates it, and `StarvedRelayTest` checks only the decisions.

@@ -20,6 +20,22 @@ Taking the state out of the loop's memory account would have hidden it from all 
 
 `SuspendedStateTest` counts the bytes that the workers receive during a resume.
 
+## Measurements
+
+Three alternating runs on 10 cores of an otherwise idle host that also ran [the overlap's benchmark](overlap.md#measurements). Each worker had about 4M ids, and five times the window entries that it has at full size. All were exact.
+
+```sh
+benchmarks/run --workers 3 --rate 270000 --partitions 24 --max-parallelism 12 --seconds 60 --warm-up 20 --ramp 3 --log-nodes 1 --coordinators 1 \
+  --data-parent /dev/shm --cluster-options='--worker-heap 3g --data-loops 1' --fault suspend:job@47+5
+```
+
+| ms | stall of the unique rows, with the 5 s between the commands | of the card rows | ids restored, after the plan | caught up, after the plan |
+|---|---|---|---|---|
+| state dropped (`65234df5`) | 6,163, 5,929, 5,842 | 7,900, 7,020, 6,775 | 1,116, 771, 743 | 4,659, 2,659, 2,336 |
+| state kept | 5,003, 5,166, 4,981 | 4,998, 5,166, 4,972 | none read | 1,392, 1,686, 1,161 |
+
+One run at full size, with other changes too, had its first row after 3 s. Three starved hosts had been evicted just before the suspension, so the resume moved key groups, and restored for 2.1 s.
+
 ## What limits a restore
 
 It still counts when the workers have restarted. The limit is to read 20 bytes for each id: 12 GB from 18 log hosts that send a median of 280 MB/s, so 2.4 s.
