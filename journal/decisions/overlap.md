@@ -22,10 +22,14 @@ The last takes the least code as well. The overlap is in no metadata, since it w
 ## Details that matter
 
 - The new readers start from older checkpoints than the attempt's base, and the pins follow the base. So a member reports no checkpoint before the base's, and has not caught up while it has a deferred range.
-- A slow worker's exclusion restarts the job onto the standby copies. It now overlaps too, unless the rows are over 600 ms late, and the members index those copies meanwhile (`CopyIndexer`).
+- A preload leaves most of a former standby copy unindexed, so the members index what they will own meanwhile (`CopyIndexer`).
 - The warm-up overlaps every second restart, since the new branch in the path of each record would otherwise deoptimize it on all members at once.
 
-**What failed:** the first version let only workers with an attempt or a preload take part. A spare worker that replaces a slow one has neither, so that overlap always timed out. `OverlapTest` found it.
+**What failed:**
+
+- The first version let only workers with an attempt or a preload take part. An added worker without key groups has neither, so its overlap always timed out.
+- The restart for a slow worker overlapped too, until the commit "Restart at once for a slow worker again". The old attempt's last commits need that worker, so it kept its tasks for 1 to 2.3 s more.
+  The coordinator's `DrainTest` then missed its limit of 3 s, with workers that answer no overlap. No run on real processes had shown a gain.
 
 ## Measurements
 
@@ -44,7 +48,7 @@ benchmarks/run --workers 20 --slots 6 --rate 200000 --partitions 60 --max-parall
 | overlap | 181, 203, 221 | 140, 142, 124 | 121, 130, 128 | 102, 103, 151 | 115, 119, 116 |
 
 So a later move adds about 15 ms to its second instead of 80, and a process's first about 85 instead of 135. All nine overlaps were continued, after 0.88 to 0.94 s.
-These runs do not separate the index of the copies from the rest. A relay move and a slow worker's restart use the same code, but ran only in the simulation.
+These runs do not separate the index of the copies from the rest. A relay move uses the same code, but ran only in the simulation.
 
 ## What remains
 

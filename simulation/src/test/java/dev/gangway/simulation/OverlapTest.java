@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
-import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.simulatedruntime.SimulatedHost;
@@ -84,32 +83,6 @@ class OverlapTest {
         if (fault == Fault.NONE) {
             assertThat(job.restartCount()).isEqualTo(1);
         }
-    }
-
-    /** A worker is not slow in its first 20 s. */
-    @Test
-    void standbysTakeOverFromASlowWorkerAfterAnOverlap() {
-        RecoveryFixture base = new RecoveryFixture(1, 1, WORKER_COUNT, 2);
-        CountingFixture fixture = startJob(base, 2);
-        base.runForSeconds(18);
-        String slowId = base.getJob(JOB).workers().get(0);
-        long exclusionMs = 0;
-        for (int pauseCount = 0; pauseCount < 100 && base.getJob(JOB).restartCount() == 0; pauseCount++) {
-            pauseHost(base, base.simulator.getHost(slowId), 260);
-            base.simulator.runFor(Duration.ofMillis(20));
-            if (exclusionMs == 0
-                    && base.getStatus().nodes().stream().anyMatch(node -> node.state() == NodeStatus.State.EXCLUDED)) {
-                exclusionMs = fixture.getTimeMs();
-            }
-        }
-        fixture.stopSending(JOB);
-
-        JobStatus.Restart restart = base.getJob(JOB).recentRestarts().get(0);
-        assertThat(restart.cause()).isEqualTo(slowId + " is far slower than its peers");
-        assertThat(restart.timeMs() - exclusionMs)
-                .as("between the lead and the timeout")
-                .isBetween(500L, 2_000L);
-        fixture.assertRows("cards", "card", Watermarks.MIN);
     }
 
     /** The longest time without a unique row, on links of 20 ms. */

@@ -33,9 +33,6 @@ public final class Execution {
     /** An attempt that fails sooner counts towards the restart backoff. */
     private static final long STABLE_PERIOD_MS = 10_000;
 
-    /** Each further exclusion changes the placement, and so begins another overlap. */
-    private static final long MAX_DEFERRAL_MS = 3_000;
-
     private static final int MAX_REASON_LENGTH = 1_000;
 
     private final LeaderClock clock;
@@ -53,7 +50,6 @@ public final class Execution {
 
     private @Nullable String reportedError;
     private @Nullable AttemptFailure failure;
-    private @Nullable AttemptFailure deferredFailure;
     private boolean stopped;
     private boolean crashed;
     private boolean progressCheckScheduled;
@@ -88,11 +84,6 @@ public final class Execution {
     /** Non-null once the attempt must be replaced. */
     public @Nullable AttemptFailure getFailure() {
         return failure;
-    }
-
-    /** Non-null if the attempt must be replaced, but still runs so that the next can {@linkplain AttemptDriver#prepareRestart prepare}. */
-    public @Nullable AttemptFailure findDeferredFailure() {
-        return findError() == null ? deferredFailure : null;
     }
 
     /** The failure's cause, or the error that will end the attempt after its backoff. */
@@ -212,25 +203,8 @@ public final class Execution {
         workerIds.stream()
                 .filter(driver.getWorkerIds()::contains)
                 .findFirst()
-                .ifPresent(id -> failAfterOverlap(
+                .ifPresent(id -> failAttempt(
                         new AttemptFailure(id, StatusText.formatWorker(id) + " " + SlowNodeDetector.CAUSE, false)));
-    }
-
-    private void failAfterOverlap(AttemptFailure newFailure) {
-        if (deferredFailure != null) {
-            return;
-        }
-        if (findError() != null || !driver.permitsOverlap()) {
-            failAttempt(newFailure);
-            return;
-        }
-        deferredFailure = newFailure;
-        clock.scheduleMs(MAX_DEFERRAL_MS, () -> {
-            if (!stopped) {
-                failAttempt(newFailure);
-            }
-        });
-        failureListener.run();
     }
 
     void handleProgress(WorkerSession session, NodeMessage.MemberProgress progress) {

@@ -450,8 +450,7 @@ public final class MovePlanner {
         return job.state() == JobState.RUNNING
                 && !job.fence().hasImminentSwitch()
                 && execution != null
-                && execution.findError() == null
-                && execution.findDeferredFailure() == null;
+                && execution.findError() == null;
     }
 
     private void replaceMoves(Map<Long, TaskGroup> targets, List<WorkerSlots> workers, Map<Long, Integer> allocation) {

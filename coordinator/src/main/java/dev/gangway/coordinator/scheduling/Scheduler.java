@@ -165,27 +165,12 @@ public final class Scheduler {
                         && !metadata.getJob(entry.getKey()).state().occupiesSlots());
         if (withdrawShrunkSubmission(allocation, triggers)) {
             scheduleJobs();
-        } else if (!groups.isEmpty() && prepareRestarts(metadata, groups)) {
+        } else if (!groups.isEmpty()) {
             store.proposeChanges(buildAttempts(metadata, groups, triggers));
             for (long copyId : groups.keySet()) {
                 lostWorkers.recordPlacement(copyId, usableWorkerCount);
             }
         }
-    }
-
-    /** Returns whether the jobs should restart now. They wait only if all of them still run, on a slow worker. */
-    private boolean prepareRestarts(Metadata metadata, Map<Long, Optional<TaskGroup>> groups) {
-        boolean arePrepared = true;
-        for (Map.Entry<Long, Optional<TaskGroup>> entry : groups.entrySet()) {
-            Execution execution = executor.findExecution(metadata.getJob(entry.getKey()));
-            if (execution == null
-                    || execution.findDeferredFailure() == null
-                    || entry.getValue().isEmpty()) {
-                return true;
-            }
-            arePrepared &= execution.getDriver().prepareRestart(entry.getValue().get(), this::scheduleJobs);
-        }
-        return arePrepared;
     }
 
     /** Returns the number of usable workers. */
@@ -197,9 +182,7 @@ public final class Scheduler {
 
     private @Nullable Trigger findRestartTrigger(Job job) {
         Execution execution = executor.findExecution(job);
-        AttemptFailure failure = execution == null
-                ? null
-                : execution.getFailure() != null ? execution.getFailure() : execution.findDeferredFailure();
+        AttemptFailure failure = execution == null ? null : execution.getFailure();
         if (execution == null || failure == null) {
             String cause = copyLags.checkLag(job, store.getProposed().findOtherCopy(job));
             return cause == null ? null : new Trigger(null, cause, true, false);
