@@ -34,6 +34,7 @@ The production nodes ran in the simulator with 9 log hosts, which paused at rand
 |---|---|---|---|---|
 | no remedy, and the former rules, which did nothing | 133 | 383 | 616 | 0 |
 | median of 20 s (`65234df5`) | 108 | 225 | 349 | 21 |
+| **and the fast rule below** (`1ce30a8f`), without the new handover | 108 | 233 | 365 | 64 |
 
 On real processes, `--fault jitter` on one of three log nodes moved its leaders within about 15 s. The host had 11 to 25% of steal itself, so **those runs show no gain**: P99 was 344 and 1,392 with the moves, and 1,322 and 832 without. All were exact.
 
