@@ -4,7 +4,7 @@
 
 At 1M events/s on one host, the rows' P99 was 430 to 890 ms, over an input floor of 180 to 220. [The measurement](../measurements/disk-tail.md) shows a device that is throttled to the log's own 460 MB/s for half of the time.
 
-**Wrong guess:** that the log's housekeeping stalls the disk. Deletions, index files, the scrubber and the small state files have directories and threads of their own, and no trace of them in the throttled seconds.
+**Wrong guess:** that the log's housekeeping stalls the disk. Deletions, index files, the scrubber and the small state files have directories and threads of their own, and the device had no more discards or reads in throttled seconds than in fast ones.
 Only the creation of a segment was on the commit's path.
 
 ## A new segment
@@ -19,6 +19,9 @@ All replicas start a segment at the same entry, so no majority hides its cost. A
 The second row leaves a new state after a crash: a last segment with only stale bytes, after one whose last write is torn or unsynced. The loader, also that of 0.6.0, deletes a segment without an intact entry and loads again.
 
 A write still ends at a segment boundary, since the loader relies on the previous segment being synced. So on a disk whose syncs outlast the flush interval, the group after a boundary waits for three syncs instead of two.
+
+**Its own gain on a real disk is not measured.** Three alternating runs of 97c46035 and e4d52885 met an overloaded hypervisor: the vCPUs waited for 300 to 650 s in each, against 1 to 2 s in the runs above and below.
+Four recounts fell behind retention. The other two were exact, with none late, and a P99 of 3,549 over 638 before and 4,563 over 1,054 after. The device was throttled to 360 MB/s at times, which is below the load, so they compare nothing.
 
 ## Overlapping syncs: built, not merged
 
