@@ -54,5 +54,5 @@ These runs do not separate the index of the copies from the rest. A relay move u
 
 - The rows still wait from the first member's `Prepare` to the last one's. On 15 hosts with steal, its arrival spread over 160 to 210 ms in three restarts. Members could decode it while the old attempt runs, and switch at `Start`.
   The workers that leave would then have to run until that message. This was not built, and the decoding's share of that spread is unknown.
-- A move begins about 0.9 s later.
+- A move switches about 0.9 s later. One that waits for further workers begins 1 s earlier instead, since `RecoveryStallTest` missed its 3 s for growing back.
 - Why a process's first move is slower was not traced. The warm-up does not cover the control loop, `JobHost` or the coordinator.

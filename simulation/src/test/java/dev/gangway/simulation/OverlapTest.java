@@ -59,7 +59,7 @@ class OverlapTest {
 
         String drainedId = drainWorker(base, 0);
         base.simulator.runFor(Duration.ofMillis(random.nextInt(MOVE_DURATION_MS)));
-        Fault fault = Fault.values()[seed % Fault.values().length];
+        Fault fault = List.of(Fault.values()).get(seed % Fault.values().length);
         switch (fault) {
             case NONE -> {}
             case WORKER_RESTART -> worker.restartProcess();

@@ -483,8 +483,10 @@ public final class MovePlanner {
                 && mayBalance(job)
                 && isWorthBalancing(execution)
                 && pool.listAcceptableWorkers(store.getProposed()).size() >= recentWorkerCounts.getMaximum();
-        return (isOptional(job, target, allocation) ? balanceIsDue : execution.getAgeMs() >= GROW_DELAY_MS)
-                && membership.getTimeSinceWorkerJoinMs() >= GROW_DELAY_MS
+        // A worker that joins during the overlap still changes the target without a restart.
+        long delayMs = GROW_DELAY_MS - execution.getDriver().estimateOverlapMs();
+        return (isOptional(job, target, allocation) ? balanceIsDue : execution.getAgeMs() >= delayMs)
+                && membership.getTimeSinceWorkerJoinMs() >= delayMs
                 && execution.countRestoringMembers() == 0;
     }
 
