@@ -31,7 +31,19 @@ The production nodes ran in the simulator with 15 worker hosts, which paused at 
 | **from 0.2, over 4 s** (`1ce30a8f`); the first seed only | 109 | 305 | 10 |
 
 **Wrong guess:** that a wait factor below 0.5 is harmless, and that 40 s of evidence is cheap. On calmer hosts, rows suffered for 23 s before an eviction at a factor of 0.66, on a host that had been starved for 160 s.
-The limit is now 0.2, two samples suffice, and a move costs a quarter as much. Those values are not measured on real hosts. On the heavier steal of the simulation they gained nothing, for twice the restarts.
+The limit is now 0.2, two samples suffice, and a move costs a quarter as much. On the heavier steal of the simulation that gained nothing, for twice the restarts.
+
+**Wrong guess:** that replacing the worst host pays if the next worst is a fifth better. In one run at full size, five to seven of 15 hosts were starved at a time, and nine such moves came in 330 s.
+Cells are the P99 of the card rows in ms: the median second of the ten before, the worst second at the switch, and the median of the ten after.
+
+| second | 42 | 102 | 126 | 162 | 191 | 215 | 241 | 281 | 325 |
+|---|---|---|---|---|---|---|---|---|---|
+| highest wait factor, over the next | 1.3 | 1.7 | 2.8 | 1.5 | 1.8 | 1.9 | 1.5 | 1.5 | 1.5 |
+| before | 832 | 286 | 372 | 490 | 543 | 917 | 420 | 473 | 474 |
+| switch | 1,927 | 534 | 517 | 1,885 | 1,486 | 1,201 | 845 | 480 | 768 |
+| after | 454 | 277 | 352 | 570 | 928 | 528 | 508 | 408 | 448 |
+
+The median move gained 5%, and the switches were the run's worst seconds. A move also took 4 to 11 s from its decision, by when other hosts were the worst. So a move now needs a ratio of 2.5, which means that it leaves no comparable host in use.
 
 ## Slow workers
 

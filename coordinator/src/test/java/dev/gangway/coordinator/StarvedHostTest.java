@@ -55,6 +55,15 @@ class StarvedHostTest {
     }
 
     @Test
+    void tasksStayIfAHostWithHalfTheWaitFactorWouldRemain() {
+        cluster.submitJob("job", 14);
+        setStealRatio("worker-0", 0.75);
+        setStealRatio("worker-1", 0.6);
+        cluster.runForMs(40_000);
+        assertThat(cluster.getJob("job").restartCount()).isZero();
+    }
+
+    @Test
     void omittedWorkerReplacesALostOneIfTheJobNeedsItsSlots() {
         setStealRatio("worker-0", 0.6);
         cluster.runForMs(8_000);

@@ -16,8 +16,11 @@ import org.slf4j.LoggerFactory;
 final class HostEvictions {
     private static final Logger LOG = LoggerFactory.getLogger(HostEvictions.class);
 
-    /** Between the highest wait factor of a host with tasks, and that of a host that would have tasks after the move. */
-    private static final double MIN_GAIN_FACTOR = 1.25;
+    /**
+     * Between the highest wait factor of a host with tasks, and that of a host that would have tasks after the move. Moves with
+     * a lower factor did not lower P99; see journal/decisions/paying-restarts.md.
+     */
+    private static final double MIN_GAIN_FACTOR = 2.5;
 
     /** A move's cost, as the decrease of that wait factor times the time since the previous move. */
     private static final double MOVE_COST_MS = 30_000;
