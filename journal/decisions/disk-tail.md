@@ -14,9 +14,10 @@ All replicas start a segment at the same entry, so no majority hides its cost. A
 | syncs in series for a segment's first write | before | now |
 |---|---|---|
 | a new file | 3: the file, its directory, the shard's directory | 1: all at the same time (`ParallelSyncs`) |
-| a recycled file | 5: three directories for the move, the file, its directory again | 1: the move's syncs run together, during the previous segment's last write |
+| a recycled file | 5: three directories for the move, the file, its directory again | 2: the move's syncs together, then the file |
 
-The second row leaves a new state after a crash: a last segment with only stale bytes, after one whose last write is torn or unsynced. The loader, also that of 0.6.0, deletes a segment without an intact entry and loads again.
+**Built and removed:** `7ae18099` also moved a spare file during the previous segment's last write. With simulated syncs of 44 ms, that lowered the worst append from 133 to 118 ms. With the [flush gate](slow-syncs.md) it was 133 again, and its test failed.
+It also let a crash leave a segment after one that was not synced, a state that 0.6.0 never wrote. So it was removed with that test.
 
 A write still ends at a segment boundary, since the loader relies on the previous segment being synced. So on a disk whose syncs outlast the flush interval, the group after a boundary waits for three syncs instead of two.
 

@@ -9,13 +9,10 @@ import dev.gangway.log.node.PartitionService.Status;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -23,7 +20,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SlowDiskTest {
     private static final int SEND_INTERVAL_MS = 10;
 
-    private final List<Long> latenciesMs = new ArrayList<>();
     private final Map<Long, Long> acknowledgedValuesByOffset = new TreeMap<>();
     private LogCluster cluster;
     private long sentCount;
@@ -39,7 +35,6 @@ class SlowDiskTest {
     private void produceForMs(long durationMs, int batchBytes) {
         for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += SEND_INTERVAL_MS) {
             long value = sentCount++;
-            long sendMs = cluster.getSimulator().getCurrentTimeMs();
             cluster.callService(
                     cluster.getLeader(1),
                     service -> TestBatches.appendBatch(
@@ -50,29 +45,12 @@ class SlowDiskTest {
                             TestBatches.createBatch(-1, -1, -1, 1, 0, value, batchBytes),
                             result -> {
                                 if (result.status() == Status.OK) {
-                                    latenciesMs.add(cluster.getSimulator().getCurrentTimeMs() - sendMs);
                                     assertThat(acknowledgedValuesByOffset.put(result.baseOffset(), value))
                                             .isNull();
                                 }
                             }));
             cluster.runForMs(SEND_INTERVAL_MS);
         }
-    }
-
-    private void assertAllAcknowledgedWithin(long maxLatencyMs) {
-        cluster.runForMs(1_000);
-        assertThat(latenciesMs).hasSize((int) sentCount).allMatch(latencyMs -> latencyMs <= maxLatencyMs);
-    }
-
-    /** A sync takes 44 ms, and the move of a spare file 40. An append waits for the running sync, the previous segment's last one and its own. */
-    @Test
-    void appendDoesNotWaitForTheMoveOfASpareFile() {
-        startCluster(1, 16 << 10);
-        cluster.getCoordinator().setRetention(Duration.ofSeconds(2), TopicInfo.UNLIMITED);
-        cluster.getNodeIds().forEach(nodeId -> getDisk(nodeId).setLatency(Duration.ofMillis(4), Duration.ofMillis(4)));
-        produceForMs(10_000, 100);
-
-        assertAllAcknowledgedWithin(3 * 44);
     }
 
     static LongStream listSeeds() {

@@ -143,7 +143,7 @@ public final class ShardLoader {
                 base, position, nextBase == null ? Long.MAX_VALUE : nextBase, READ_BYTES, onData, this::handleError);
     }
 
-    /** Ends the segment at {@code base}, which was synced before the one at {@code nextBase} was written. */
+    /** Ends the segment at {@code base}, which was synced before the one at {@code nextBase} was created. */
     private void startSegment(long base, long nextBase, Runnable next) {
         releaseChunks();
         store.getLog().restoreSegment(base, nextBase);

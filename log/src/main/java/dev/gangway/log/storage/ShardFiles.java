@@ -171,13 +171,6 @@ public final class ShardFiles {
         writeDurably(base, position, Buffers.concatenateBuffers(allocator, parts), callback);
     }
 
-    /** Starts to move a spare file, if there is one, to the segment at {@code base}, whose first write follows. */
-    void prepareSegment(long base) {
-        if (!sizeByBase.containsKey(base) && spareFiles.hasFile(base)) {
-            createSegment(base);
-        }
-    }
-
     private void createSegment(long base) {
         SpareFiles.SpareFile spare = spareFiles.pollFile(base);
         sizeByBase.put(base, spare == null ? 0 : spare.sizeBytes());

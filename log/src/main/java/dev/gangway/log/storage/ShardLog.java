@@ -135,11 +135,6 @@ public final class ShardLog {
     /** Starts to write the entries that were appended so far. The flushes of one loop task share a write. */
     public void flushEntries() {
         flushedPosition = endPosition;
-        Long nextBase = segmentBases.higher(syncedPosition);
-        if (nextBase != null && !closed && unrecordedTailPosition == 0) {
-            // The rename and its syncs overlap the last write of the previous segment.
-            files.prepareSegment(nextBase);
-        }
         if (!writing) {
             writing = true;
             writeStartNs = loop.getNanoTime();

@@ -63,11 +63,7 @@ final class SpareFiles {
     /** Passes a file for the segment at {@code base} to the caller, who moves it. */
     @Nullable
     SpareFile pollFile(long base) {
-        return hasFile(base) ? files.removeFirst() : null;
-    }
-
-    boolean hasFile(long base) {
-        return !files.isEmpty() && files.getFirst().base < base;
+        return !files.isEmpty() && files.getFirst().base < base ? files.removeFirst() : null;
     }
 
     void deleteExpiredFiles(long nowNs) {
