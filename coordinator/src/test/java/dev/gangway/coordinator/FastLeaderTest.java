@@ -6,6 +6,7 @@ import dev.gangway.coordinator.fixtures.SimulatedCluster;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.ShardStatus;
+import dev.gangway.protocol.cluster.HandoverCost;
 import dev.gangway.protocol.cluster.TopicKind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,35 @@ class FastLeaderTest {
         cluster.logNodes.keySet().forEach(id -> cluster.setUsage(id, id.equals("log-0") ? 0.7 : 0.65, 0.3));
         cluster.runForMs(30_000);
         assertThat(listLeaderEpochs()).isEqualTo(epochs);
+    }
+
+    @Test
+    void moveWithAStallWaitsUntilTheSlowLeaderHasCostAsMuch() {
+        setHandoverCost(TopicKind.INPUT, HandoverCost.RETRY_TIMEOUT);
+        setHandoverCost(TopicKind.OUTPUT, HandoverCost.BACKOFF);
+        cluster.throttleHost("log-1", 120, 900);
+        cluster.runForMs(60_000);
+        assertThat(countLeaders("log-1")).isEqualTo(3);
+
+        cluster.waitUntil(() -> countLeaders("log-1") == 1, 30);
+        cluster.runForMs(160_000);
+        assertThat(countLeaders("log-1")).isEqualTo(1);
+        cluster.waitUntil(() -> countLeaders("log-1") == 0, 120);
+    }
+
+    @Test
+    void shardWithAnUnfinishedHandoverStays() {
+        cluster.logNodes.get("log-1").handoverCostsByKind.put(TopicKind.INPUT, HandoverCost.UNFINISHED_HANDOVER);
+        cluster.setUsage("log-1", 0.7, 0.3);
+        cluster.runForMs(30_000);
+        assertThat(countLeaders("log-1")).isEqualTo(1);
+
+        setHandoverCost(TopicKind.INPUT, HandoverCost.NONE);
+        cluster.waitUntil(() -> countLeaders("log-1") == 0, 2);
+    }
+
+    private void setHandoverCost(TopicKind kind, HandoverCost cost) {
+        cluster.logNodes.values().forEach(node -> node.handoverCostsByKind.put(kind, cost));
     }
 
     private int countLeaders(String nodeId) {

@@ -16,7 +16,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * <em>rounds</em>, and only if a round saves more delay than it causes. See journal/decisions/fast-leaders.md.
  */
 final class FastLeaderPlanner {
-    /** The cost of a round: the delay that it adds to rows, in ms, times the seconds of rows that have it. */
+    /** The cost of a round's elections: the delay that they add to rows, in ms, times the seconds of rows. {@link MoveCosts} covers any stall. */
     private static final double ROUND_COST_MS_S = 5;
 
     /** A round must repay its cost within this time, and within the time since the previous round. */
@@ -57,28 +60,43 @@ final class FastLeaderPlanner {
 
     record Move(ShardInfo shard, LogSession leader, LogSession successor) {}
 
+    /** The shards that the job with {@code source} reads, or those that it writes. */
+    private record ShardGroup(List<ShardInfo> shards, JobSpec.Source source) {}
+
     private final LeaderClock clock;
     private final Membership membership;
     private final TailDelays delays;
+    private final MoveCosts costs;
     private final Function<ShardInfo, List<LogSession>> listReadySuccessors;
     private long lastRoundMs = -MAX_PAYBACK_PERIOD_MS;
 
     /** {@code listReadySuccessors} returns the followers that could lead a shard at once. */
     FastLeaderPlanner(
-            LeaderClock clock, Membership membership, Function<ShardInfo, List<LogSession>> listReadySuccessors) {
+            LeaderClock clock,
+            Membership membership,
+            MoveCosts costs,
+            Function<ShardInfo, List<LogSession>> listReadySuccessors) {
         this.clock = clock;
         this.membership = membership;
+        this.costs = costs;
         this.listReadySuccessors = listReadySuccessors;
         delays = membership.getTailDelays();
     }
 
-    /** Returns the moves that are due, which the caller must make. */
+    /** Returns the moves that are due, which the caller must make. Call once in each {@link TailDelays#INTERVAL_MS}. */
     List<Move> planRound(Metadata metadata) {
-        if (membership.getLogNodes().stream().noneMatch(node -> delays.computeDelayMs(node) >= MIN_GAIN_MS)) {
-            return List.of();
-        }
-        List<ShardInfo> shards = listLiveJobShards(metadata);
-        List<Move> moves = new Draft(shards).planMoves();
+        List<ShardGroup> groups = listLiveJobGroups(metadata);
+        List<ShardInfo> shards = groups.stream()
+                .flatMap(group -> group.shards().stream())
+                .distinct()
+                .toList();
+        Predicate<ShardInfo> isSettled = shard -> !costs.hasUnfinishedHandover(shard);
+        costs.recordInterval(shards, computeMeanGainsMs(groups, new Draft(shards).planMoves(isSettled)));
+        Set<ShardInfo> costlyShards = groups.stream()
+                .filter(group -> !costs.isMoveAffordable(group.shards(), group.source()))
+                .flatMap(group -> group.shards().stream())
+                .collect(Collectors.toSet());
+        List<Move> moves = new Draft(shards).planMoves(isSettled.and(shard -> !costlyShards.contains(shard)));
         double gainMs = computeMaxGainMs(moves, TopicKind.INPUT)
                 + moves.stream()
                         .filter(move -> move.shard().kind() == TopicKind.OUTPUT)
@@ -141,21 +159,47 @@ final class FastLeaderPlanner {
                 .count();
     }
 
-    private static List<ShardInfo> listLiveJobShards(Metadata metadata) {
+    private static List<ShardGroup> listLiveJobGroups(Metadata metadata) {
         return metadata.getJobs().stream()
                 .filter(job -> job.needsSlots() && job.spec().source().mode() != JobSpec.Mode.BACKFILL)
-                .flatMap(job -> streamShardIds(metadata, job))
-                .distinct()
-                .map(metadata::findShard)
-                .filter(Objects::nonNull)
+                .flatMap(job -> streamGroups(metadata, job))
                 .toList();
     }
 
-    private static Stream<Integer> streamShardIds(Metadata metadata, Job job) {
+    private static Stream<ShardGroup> streamGroups(Metadata metadata, Job job) {
         Topic input = metadata.findTopic(job.definition().inputTopicId());
-        return Stream.concat(
-                input == null ? Stream.of() : input.info().shardIds().stream(),
-                job.definition().listShardIds().stream());
+        return Stream.of(
+                        input == null ? List.<Integer>of() : input.info().shardIds(),
+                        job.definition().listShardIds())
+                .map(shardIds -> new ShardGroup(
+                        shardIds.stream()
+                                .map(metadata::findShard)
+                                .filter(Objects::nonNull)
+                                .toList(),
+                        job.spec().source()));
+    }
+
+    /** The mean delay that each of {@code moves} would save. Rows still wait for the input leaders that stay. */
+    private Map<Integer, Double> computeMeanGainsMs(List<ShardGroup> groups, List<Move> moves) {
+        Map<Integer, Move> movesByShardId =
+                moves.stream().collect(Collectors.toMap(move -> move.shard().id(), move -> move));
+        Map<Integer, Double> gainsMs = new HashMap<>();
+        for (ShardGroup group : groups) {
+            double remainingMs = group.shards().stream()
+                    .filter(shard -> shard.kind() == TopicKind.INPUT && !movesByShardId.containsKey(shard.id()))
+                    .flatMap(shard -> Stream.ofNullable(membership.findLiveLogNode(shard.leader())))
+                    .mapToDouble(delays::computeDelayMs)
+                    .max()
+                    .orElse(0);
+            for (ShardInfo shard : group.shards()) {
+                Move move = movesByShardId.get(shard.id());
+                if (move != null) {
+                    double gainMs = Math.min(computeGainMs(move), delays.computeDelayMs(move.leader()) - remainingMs);
+                    gainsMs.put(shard.id(), MEAN_DELAY_SHARE * gainMs);
+                }
+            }
+        }
+        return gainsMs;
     }
 
     /** The leaders as the moves so far would leave them. */
@@ -171,7 +215,7 @@ final class FastLeaderPlanner {
         }
 
         /** The slowest leaders have the first choice. */
-        List<Move> planMoves() {
+        List<Move> planMoves(Predicate<ShardInfo> isMovable) {
             List<Move> moves = new ArrayList<>();
             List<LogSession> nodes = membership.getLogNodes().stream()
                     .filter(node -> delays.computeDelayMs(node) >= MIN_GAIN_MS)
@@ -183,7 +227,7 @@ final class FastLeaderPlanner {
                 int maxCount = MAX_SHARE_FACTOR * ((shardsOfKind.size() + nodeCount - 1) / nodeCount);
                 for (LogSession leader : nodes) {
                     for (ShardInfo shard : shardsOfKind) {
-                        LogSession successor = shard.leader().equals(leader.getNodeId())
+                        LogSession successor = shard.leader().equals(leader.getNodeId()) && isMovable.test(shard)
                                 ? chooseSuccessor(shard, leader, maxCount)
                                 : null;
                         if (successor != null) {

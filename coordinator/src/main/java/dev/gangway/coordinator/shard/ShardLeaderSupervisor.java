@@ -73,6 +73,7 @@ public final class ShardLeaderSupervisor {
     private final MetadataStore store;
     private final Membership membership;
     private final ShardHealth health;
+    private final MoveCosts moveCosts;
     private final FastLeaderPlanner fastLeaders;
     private final Map<Integer, ShardTimes> shardTimes = new HashMap<>();
     private final Map<String, Long> lastDownMsByNode = new HashMap<>();
@@ -82,7 +83,8 @@ public final class ShardLeaderSupervisor {
         this.store = store;
         this.membership = membership;
         health = new ShardHealth(membership);
-        fastLeaders = new FastLeaderPlanner(clock, membership, this::listReadySuccessors);
+        moveCosts = new MoveCosts(health);
+        fastLeaders = new FastLeaderPlanner(clock, membership, moveCosts, this::listReadySuccessors);
         clock.schedulePeriodicTask(TailDelays.INTERVAL_MS, this::appointFasterLeaders);
         clock.schedulePeriodicTask(CHECK_INTERVAL_MS, this::superviseLeaders);
         clock.schedulePeriodicTask(REBALANCE_INTERVAL_MS, this::rebalanceLeaders);
@@ -294,6 +296,7 @@ public final class ShardLeaderSupervisor {
                     && isAcceptableLeader(preferred.getNodeId())
                     && !membership.getSlowNodes().isLagging(preferred)
                     && !fastLeaders.isSlowerSuccessor(shard, preferred)
+                    && !moveCosts.hasUnfinishedHandover(shard)
                     && reachesAllReplicas(shard, preferred)
                     && clock.getTimeMs() - trackShard(shard).stableSinceMs
                             >= (balanced || fastLeaders.isDisplacedForSpeed(shard)

@@ -5,12 +5,13 @@ package dev.gangway.log.fault;
  *
  * @param requestTimeoutMs the client's own only in Java
  * @param requestLimit how many unanswered requests the client is known to allow; 1 unless it has recently had several
+ * @param getsHints whether its responses can name a new leader
  */
-public record ProducerClient(Kind kind, int requestTimeoutMs, int requestLimit, boolean usesTls) {
+public record ProducerClient(Kind kind, int requestTimeoutMs, int requestLimit, boolean usesTls, boolean getsHints) {
     public static final ProducerClient UNKNOWN = new ProducerClient(Kind.OTHER, 0, 1);
 
     public ProducerClient(Kind kind, int requestTimeoutMs, int requestLimit) {
-        this(kind, requestTimeoutMs, requestLimit, false);
+        this(kind, requestTimeoutMs, requestLimit, false, kind != Kind.OTHER);
     }
 
     /** How a client leaves a silent node. */

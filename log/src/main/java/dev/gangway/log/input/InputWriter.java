@@ -6,6 +6,7 @@ import dev.gangway.log.fault.ClientQueueMonitor;
 import dev.gangway.log.fault.FaultReporter;
 import dev.gangway.log.fault.ProducerClient;
 import dev.gangway.log.fault.ProducerMonitor;
+import dev.gangway.log.fault.RecentHandoverCosts;
 import dev.gangway.log.memory.ReplicaMemory;
 import dev.gangway.log.node.NodeServices;
 import dev.gangway.log.node.PartitionService.ProduceResult;
@@ -19,6 +20,7 @@ import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.storage.Buffers;
 import dev.gangway.log.storage.EntryType;
+import dev.gangway.protocol.cluster.HandoverCost;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
@@ -41,6 +43,10 @@ public final class InputWriter {
     /** The watermark of a topic without space is held, so frequent clock entries would only use up the disk's reserve. */
     private static final long NO_SPACE_CLOCK_INTERVAL_MS = 250;
 
+    /** Readers hold the watermark only for a producer whose batches have one of these. */
+    private static final int STEADY_PRODUCER_FLAGS =
+            RecordBatches.ALL_PARTITIONS_FLAG | RecordBatches.CONTINUOUS_PRODUCER_FLAG;
+
     private final NodeServices services;
     private final LocalNode node;
     private final Leader leader;
@@ -56,6 +62,7 @@ public final class InputWriter {
     private final FaultReporter faults;
     private final ReportRepeater repeater;
     private final ProducerMonitor producers;
+    private final RecentHandoverCosts handoverCosts;
 
     private final List<Long> closedProducerIds = new ArrayList<>();
     private boolean finished;
@@ -72,12 +79,14 @@ public final class InputWriter {
             TopicInfo topic,
             int shardId,
             @Nullable TermEnd previous,
+            RecentHandoverCosts handoverCosts,
             Runnable readClockListener) {
         this.services = services;
         node = services.node();
         missingSequences = new MissingSequences(node::getNanoTime);
         clock = services.clock();
         this.leader = leader;
+        this.handoverCosts = handoverCosts;
         repeater = new ReportRepeater(leader.getStore());
         state = leader.getStore().getState();
         memory = leader.getStore().getMemory();
@@ -332,6 +341,9 @@ public final class InputWriter {
         int baseSequence = entry.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET);
         attributes |= producers.recordAppend(
                 producerId, baseSequence, connectionId, partition, batch.data().readableBytes(), timeMs);
+        if (baseSequence < 0 && (attributes & STEADY_PRODUCER_FLAGS) != 0) {
+            handoverCosts.recordClient(HandoverCost.PRODUCER_TIMEOUT, node.getNanoTime());
+        }
         entry.setLong(index + RecordBatches.BASE_OFFSET_OFFSET, baseOffset);
         entry.setInt(index + RecordBatches.LEADER_EPOCH_OFFSET, StoredBatchReader.NO_LEADER_EPOCH);
         entry.setShort(index + RecordBatches.ATTRIBUTES_OFFSET, attributes);

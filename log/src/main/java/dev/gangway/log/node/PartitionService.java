@@ -44,6 +44,9 @@ public interface PartitionService {
     /** Reports that such a batch got an error that clients retry. Watermarks wait for that. */
     void reportRetry(long connectionId, int topicId, int partition);
 
+    /** Reports a fetch of a consumer that would back off after a change of the shard's leader. */
+    default void recordConsumerWithBackoff(int shardId) {}
+
     /** Reports that this node is about to close the connection of a client that may be a producer. Watermarks wait for its return. */
     void reportAbort(long connectionId, Permissions permissions, AbortReason reason);
 

@@ -10,6 +10,7 @@ import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.log.storage.ShardLog;
 import dev.gangway.protocol.cluster.AcceptedLoss;
+import dev.gangway.protocol.cluster.HandoverCost;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.ReplicaProgress;
@@ -508,7 +509,7 @@ public final class Replica implements ShardLog.Listener {
         return findServedStore() != null ? ShardReport.State.LEADING : ShardReport.State.FOLLOWING;
     }
 
-    public ShardReport createReport() {
+    public ShardReport createReport(@Nullable HandoverCost handoverCost) {
         long diskStalledMs = store == null
                 ? node.getElapsedMs(unloadedNs)
                 : TimeUnit.NANOSECONDS.toMillis(store.getLog().getWriteDurationNs());
@@ -538,7 +539,8 @@ public final class Replica implements ShardLog.Listener {
                         : store.getState()
                                 .getPartitions()
                                 .mapMaxTimestampsMs(
-                                        store.getState().getLogStart().bounds()));
+                                        store.getState().getLogStart().bounds()),
+                handoverCost);
     }
 
     private @Nullable RecoveryWait findRecoveryWait() {

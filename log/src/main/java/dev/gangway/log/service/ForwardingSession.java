@@ -3,6 +3,7 @@ package dev.gangway.log.service;
 import dev.gangway.log.fault.ClientQueueMonitor;
 import dev.gangway.log.fault.PendingHandovers;
 import dev.gangway.log.fault.ProducerClient;
+import dev.gangway.log.fault.RecentHandoverCosts;
 import dev.gangway.log.input.InputWriter;
 import dev.gangway.log.input.ReadClock;
 import dev.gangway.log.input.TermEnd;
@@ -126,6 +127,14 @@ final class ForwardingSession implements ClientQueueMonitor.ClientWaits {
         }
         recordRequest();
         return previous;
+    }
+
+    /** Whether producers probably still use the previous leader. An irregular one moves only with its next batch. */
+    boolean expectsRequests() {
+        return !closed
+                && (timer != null
+                        || (services.faults().hasIrregularProducers(topicId)
+                                && node.getNanoTime() - lastRequestNs < RecentHandoverCosts.PERIOD_NS));
     }
 
     boolean matchesMessage(PeerHandler sender, ForwardingMessage message) {

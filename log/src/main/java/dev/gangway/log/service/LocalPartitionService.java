@@ -13,6 +13,7 @@ import dev.gangway.log.partition.StoredBatch;
 import dev.gangway.log.partition.StoredBatchReader;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.LocalNode;
+import dev.gangway.protocol.cluster.HandoverCost;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
@@ -134,6 +135,14 @@ final class LocalPartitionService implements PartitionService {
     }
 
     @Override
+    public void recordConsumerWithBackoff(int shardId) {
+        Shard shard = shards.findShard(shardId);
+        if (shard != null && shard.getInfo().kind() == TopicKind.OUTPUT) {
+            shard.recordClient(HandoverCost.BACKOFF);
+        }
+    }
+
+    @Override
     public void reportRetry(long connectionId, int topicId, int partition) {
         services.reportRetry(connectionId, topicId, partition);
     }
@@ -155,6 +164,10 @@ final class LocalPartitionService implements PartitionService {
             services.refuseBatches(connectionId, topicId, batches, Status.NOT_LEADER);
             return;
         }
+        shard.recordClient(ProduceForwarder.predictCost(
+                client,
+                isIdempotent(batches),
+                client.usesTls() && services.faults().hasIrregularProducers(topicId)));
         if (!requestsRefresh
                 && shard.getForwarding().forwardBatches(connectionId, client, batches, isIdempotent(batches))) {
             return;

@@ -14,6 +14,7 @@ import dev.gangway.log.replication.ForwardingMessage;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.storage.Buffers;
+import dev.gangway.protocol.cluster.HandoverCost;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.runtime.MalformedFrameException;
@@ -101,6 +102,18 @@ final class ProduceForwarder {
     /** The leader derives the same producer id from the result as this node did from {@code connectionId}. */
     private long translateConnectionId(long connectionId) {
         return connectionId + node.getIncarnation() - appointment.leaderIncarnation();
+    }
+
+    /** What {@link #submitBatches} would cost for {@code client}, if the next leader is new to the topic. */
+    static HandoverCost predictCost(ProducerClient client, boolean idempotent, boolean hasIrregularProducers) {
+        if (client.kind() == ProducerClient.Kind.REDIRECTED && !(client.usesTls() && hasIrregularProducers)) {
+            return HandoverCost.NONE;
+        } else if (!idempotent) {
+            return HandoverCost.RETRY_TIMEOUT;
+        }
+        return client.kind() == ProducerClient.Kind.JAVA && client.getsHints()
+                ? HandoverCost.NONE
+                : HandoverCost.BACKOFF;
     }
 
     /** Returns false if the caller must refuse {@code batches}. */

@@ -1,6 +1,7 @@
 package dev.gangway.log.service;
 
 import dev.gangway.log.fault.ProducerClient;
+import dev.gangway.log.fault.RecentHandoverCosts;
 import dev.gangway.log.input.InputWriter;
 import dev.gangway.log.node.NodeServices;
 import dev.gangway.log.node.PartitionService.ProducedBatch;
@@ -14,12 +15,14 @@ import dev.gangway.log.retention.RetentionPolicy;
 import dev.gangway.log.retention.ShardRetention;
 import dev.gangway.log.space.BudgetedShard;
 import dev.gangway.log.storage.ShardFiles;
+import dev.gangway.protocol.cluster.HandoverCost;
 import dev.gangway.protocol.cluster.JobFence;
 import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.protocol.wire.VersionRange;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,6 +42,7 @@ final class Shard implements BudgetedShard {
     private List<TopicInfo> topics = List.of();
     private final ShardRetention retention;
     private final ShardForwarding forwarding;
+    private final RecentHandoverCosts handoverCosts = new RecentHandoverCosts();
     private @Nullable JobFence jobFence;
     private @Nullable Leader electedLeader;
     private @Nullable InputWriter inputWriter;
@@ -135,6 +139,7 @@ final class Shard implements BudgetedShard {
                             topics.get(0),
                             getInfo().id(),
                             forwarding.startTerm(elected),
+                            handoverCosts,
                             waitingRequests::retryRequests)
                     : null;
             jobWriter = elected != null && !input
@@ -221,6 +226,24 @@ final class Shard implements BudgetedShard {
     /** Whether a change of the leader is in progress whose previous leader will probably forward its requests. */
     boolean expectsForwarding() {
         return services.faults().getHandovers().isPending(getInfo().id());
+    }
+
+    /** A client has used the shard, and would make a change of its leader cost {@code cost}. */
+    void recordClient(HandoverCost cost) {
+        handoverCosts.recordClient(cost, services.node().getNanoTime());
+    }
+
+    /** See {@code ShardReport.handoverCost}. */
+    @Nullable
+    HandoverCost findHandoverCost() {
+        if (!usedByJob
+                || replica.getLeader() == null
+                || !services.node().getTopology().supportsVersion(VersionRange.VERSION_8)) {
+            return null;
+        }
+        return forwarding
+                .findObstacle()
+                .orElse(handoverCosts.findMaxCost(services.node().getNanoTime()));
     }
 
     ShardForwarding getForwarding() {

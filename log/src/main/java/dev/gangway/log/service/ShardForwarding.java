@@ -9,12 +9,14 @@ import dev.gangway.log.node.PartitionService.ProducedBatch;
 import dev.gangway.log.replication.ForwardingMessage;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.PeerHandler;
+import dev.gangway.protocol.cluster.HandoverCost;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One input shard's roles in planned leader changes: a {@link ProduceForwarder} after its term, and a {@link ForwardingSession} in it. */
@@ -63,6 +65,17 @@ final class ShardForwarding {
             services.reportHandover(shard.getInfo().id(), servedEpoch, previous != null);
         }
         return previous;
+    }
+
+    /** The cost of a change of the leader that would be a fault, whatever the kinds of the clients. */
+    Optional<HandoverCost> findObstacle() {
+        InputWriter writer = shard.getInputWriter();
+        if (session != null && session.expectsRequests()) {
+            return Optional.of(HandoverCost.UNFINISHED_HANDOVER);
+        }
+        return writer != null && writer.getProducerBytes() > MAX_PRODUCER_BYTES
+                ? Optional.of(HandoverCost.RETRY_TIMEOUT)
+                : Optional.empty();
     }
 
     void endTerm() {

@@ -41,7 +41,7 @@ final class ShardReports {
     private List<ShardReport> updateReports(Collection<Shard> shards) {
         List<ShardReport> changed = new ArrayList<>();
         for (Shard shard : shards) {
-            ShardReport report = shard.getReplica().createReport();
+            ShardReport report = shard.getReplica().createReport(shard.findHandoverCost());
             ShardReport previous = reportsByShardId.get(report.shardId());
             if (report.equals(previous)) {
                 continue;

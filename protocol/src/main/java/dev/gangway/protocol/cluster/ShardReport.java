@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param detail for {@code cluster status}: what the replica waits for, or its error
  * @param deletedThroughMsByTopicId {@code deletedThroughMs} of each topic that has had a batch, since a job's outputs share their
  *     shards. Null for any other shard, and before cluster version 8
+ * @param handoverCost reported by the leader of a shard that a job uses, from cluster version 8 on
  */
 public record ShardReport(
         int shardId,
@@ -31,7 +32,8 @@ public record ShardReport(
         ReplicaProgress progress,
         RecoveryReport recovery,
         @Nullable String detail,
-        @Since(VersionRange.VERSION_8) @Nullable Map<Integer, Long> deletedThroughMsByTopicId) {
+        @Since(VersionRange.VERSION_8) @Nullable Map<Integer, Long> deletedThroughMsByTopicId,
+        @Since(VersionRange.VERSION_8) @Nullable HandoverCost handoverCost) {
     /** Begins the detail of a replica that needs batches refused because of its heap. */
     public static final String LACK_OF_MEMORY_PREFIX = "the heap is too small for more ";
 

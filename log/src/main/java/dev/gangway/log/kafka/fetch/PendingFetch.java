@@ -107,6 +107,9 @@ final class PendingFetch {
         maxResponseBytes = Math.max(1, Math.min(request.getBody().maxBytes(), MAX_RESPONSE_BYTES));
         request.getBody().topics().forEach(this::addTopic);
         request.getClientView().recordRequest(view, request.getVersion() >= LEADER_HINT_VERSION);
+        if (!request.getClientView().fetchesFromNewLeaderAtOnce()) {
+            shardIds.forEach(service::recordConsumerWithBackoff);
+        }
         if (!partitions.isEmpty() && request.getClientView().pollNodeFailure()) {
             // Only an error is sure to make a client refresh its metadata. A redirect does not reach librdkafka's
             // separate

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ public final class ClientView {
     private static final int LIBRDKAFKA_API_VERSIONS_VERSION = 3;
     private static final int LIBRDKAFKA_PRODUCE_VERSION = 10;
 
+    /** The software of librdkafka 2.10 or later, which resets a partition's fetch backoff at a new leader. */
+    private static final Pattern BACKOFF_RESET_PATTERN = Pattern.compile("rdkafka-v?(2\\.[1-9]\\d|[3-9]\\.)");
+
     /** The brokers that have failed since this connection's first request. */
     private final Set<Integer> lostBrokerIds = new TreeSet<>();
     /** The brokers that had failed before it, which the client may not know at all. */
@@ -38,6 +42,7 @@ public final class ClientView {
     private @Nullable ClusterView view;
     private boolean isLibrdkafka;
     private boolean isJava;
+    private boolean resetsFetchBackoff;
     /** Whether every request has had the form of librdkafka's, whose name an application may replace. */
     private boolean matchesLibrdkafka;
 
@@ -53,6 +58,12 @@ public final class ClientView {
     public void setSoftware(String name, String version) {
         isLibrdkafka = name.startsWith("confluent-kafka") || name.contains("rdkafka") || version.contains("rdkafka");
         isJava = name.equals("apache-kafka-java");
+        resetsFetchBackoff = BACKOFF_RESET_PATTERN.matcher(name + "-" + version).find();
+    }
+
+    /** Whether a consumer follows a {@link LeaderHint} without a backoff. Follows {@link #recordRequest}. */
+    public boolean fetchesFromNewLeaderAtOnce() {
+        return carriesHints && (isJava || resetsFetchBackoff);
     }
 
     /** Follows {@link #setSoftware}. librdkafka counts its requests to a broker from 1, and most other clients from 0. */
