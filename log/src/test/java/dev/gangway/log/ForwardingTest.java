@@ -21,10 +21,13 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Planned moves of an input shard that a job reads. Shard 1 starts on log0, and shard 2 on log1. */
 class ForwardingTest {
     private static final ProducerClient LIBRDKAFKA = new ProducerClient(ProducerClient.Kind.REDIRECTED, 30_000, 1);
+    private static final ProducerClient JAVA = new ProducerClient(ProducerClient.Kind.JAVA, 30_000, 1);
     private static final long NO_PRODUCER_ID = -1;
 
     private final LogCluster cluster = new LogCluster(1);
@@ -81,6 +84,32 @@ class ForwardingTest {
         assertThat(pollFaults(500)).containsExactly(Fault.LEADER_CHANGE);
     }
 
+    @ParameterizedTest(name = "retriesLastBatch={0}")
+    @ValueSource(booleans = {true, false})
+    void batchThatOvertakesARefusedOneIsAwaitedToo(boolean retriesLastBatch) {
+        sendBatch("log1", JAVA, 7, 0, 2, 0);
+        cluster.runForMs(20);
+        cluster.getCoordinator().appointLeader(2, "log2");
+        assertThat(pollFaults(100)).isEmpty();
+
+        sendBatch("log1", JAVA, 7, 1, 2, 1);
+        sendBatch("log2", JAVA, 7, 2, 2, 2);
+        cluster.runForMs(10);
+        sendBatch("log2", JAVA, 7, 1, 2, 1);
+        assertThat(pollFaults(100)).isEmpty();
+        assertThat(results)
+                .extracting(ProduceResult::status)
+                .containsExactly(Status.OK, Status.NOT_LEADER, Status.NOT_LEADER, Status.OK);
+
+        if (retriesLastBatch) {
+            sendBatch("log2", JAVA, 7, 2, 2, 2);
+            assertThat(pollFaults(1_000)).isEmpty();
+            assertThat(cluster.readValues(INPUT_TOPIC, 2)).containsExactly(0L, 1L, 2L);
+        } else {
+            assertThat(pollFaults(1_000)).containsExactly(Fault.LEADER_CHANGE);
+        }
+    }
+
     @Test
     void endOfThePreviousLeaderIsALeaderChangeOnlyWhileItIsInUse() {
         cluster.getCoordinator().appointLeader(1, "log2");
@@ -112,10 +141,14 @@ class ForwardingTest {
     }
 
     private void sendBatch(String nodeId, ProducerClient client, long producerId, int partition, long value) {
+        sendBatch(nodeId, client, producerId, producerId == NO_PRODUCER_ID ? -1 : 0, partition, value);
+    }
+
+    private void sendBatch(
+            String nodeId, ProducerClient client, long producerId, int sequence, int partition, long value) {
         long connectionId = nodeId.hashCode();
-        int sequence = producerId == NO_PRODUCER_ID ? -1 : 0;
         cluster.callService(nodeId, service -> {
-            ByteBuf batch = TestBatches.createBatch(producerId, sequence, sequence, 1, 0, value, 0);
+            ByteBuf batch = TestBatches.createBatch(producerId, Math.min(sequence, 0), sequence, 1, 0, value, 0);
             service.appendBatches(
                     connectionId, client, INPUT_TOPIC, List.of(new ProducedBatch(partition, batch, results::add)));
             batch.release();

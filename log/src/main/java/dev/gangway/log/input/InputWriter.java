@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,7 @@ public final class InputWriter {
     private final ReportRepeater repeater;
     private final ProducerMonitor producers;
     private final RecentHandoverCosts handoverCosts;
+    private final Predicate<ProducedBatch> gapListener;
 
     private final List<Long> closedProducerIds = new ArrayList<>();
     private boolean finished;
@@ -71,6 +73,7 @@ public final class InputWriter {
 
     /**
      * @param previous null unless the previous leader forwards its requests
+     * @param gapListener receives a batch that is refused for a gap, and returns whether the read clock waits for its retry
      * @param readClockListener runs when {@link #getReadClockMs} advances without a commit
      */
     public InputWriter(
@@ -80,6 +83,7 @@ public final class InputWriter {
             int shardId,
             @Nullable TermEnd previous,
             RecentHandoverCosts handoverCosts,
+            Predicate<ProducedBatch> gapListener,
             Runnable readClockListener) {
         this.services = services;
         node = services.node();
@@ -87,6 +91,7 @@ public final class InputWriter {
         clock = services.clock();
         this.leader = leader;
         this.handoverCosts = handoverCosts;
+        this.gapListener = gapListener;
         repeater = new ReportRepeater(leader.getStore());
         state = leader.getStore().getState();
         memory = leader.getStore().getMemory();
@@ -201,7 +206,10 @@ public final class InputWriter {
                     ? ProducerTable.SequenceCheck.TABLE_FULL
                     : checkSequence(connectionId, batch, ordinal, timeMs);
             if (missingSequences.requiresRetry(connectionId, batch.partition(), batch.data(), check.verdict())) {
-                answers.add(requestRetry(connectionId, batch, check.verdict(), Status.NOT_LEADER));
+                answers.add(
+                        gapListener.test(batch)
+                                ? new Answer(batch.callback(), createRefusal(Status.NOT_LEADER))
+                                : requestRetry(connectionId, batch, check.verdict(), Status.NOT_LEADER));
                 continue;
             }
             // The producer may have sent its earlier batches to a deleted topic of the same name.

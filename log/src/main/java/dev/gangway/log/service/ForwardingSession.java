@@ -1,5 +1,6 @@
 package dev.gangway.log.service;
 
+import io.netty.buffer.ByteBufUtil;
 import dev.gangway.log.fault.ClientQueueMonitor;
 import dev.gangway.log.fault.PendingHandovers;
 import dev.gangway.log.fault.ProducerClient;
@@ -230,13 +231,41 @@ final class ForwardingSession implements ClientQueueMonitor.ClientWaits {
         recordRequest();
         for (int partition : partitions) {
             checkBatch(partition, headers, RecordBatches.HEADER_BYTES);
-            ByteBuf header = Unpooled.wrappedBuffer(new byte[RecordBatches.HEADER_BYTES]);
-            headers.readBytes(header, 0, RecordBatches.HEADER_BYTES);
+            ByteBuf header = copyHeader(headers.readSlice(RecordBatches.HEADER_BYTES));
             awaitedRetries.add(new AwaitedRetry(partition, header, readThroughNs, node.getNanoTime()));
         }
         if (awaitedRetries.size() > MAX_AWAITED_RETRY_COUNT) {
             close();
         }
+    }
+
+    /**
+     * A Java client sends a new batch here while an earlier one is in flight to the previous leader. If the retry of that one is
+     * awaited, so is that of {@code batch}, which the caller refuses for the gap. Otherwise returns false.
+     */
+    boolean awaitRetryAfterGap(ProducedBatch batch) {
+        for (int index = 0; index < awaitedRetries.size() && awaitedRetries.size() < MAX_AWAITED_RETRY_COUNT; index++) {
+            AwaitedRetry earlier = awaitedRetries.get(index);
+            if (earlier.partition == batch.partition()
+                    && !earlier.appended
+                    && readProducerId(earlier.header) == readProducerId(batch.data())) {
+                // The times of the earlier batch keep the list in order.
+                awaitedRetries.add(
+                        index + 1,
+                        new AwaitedRetry(
+                                earlier.partition, copyHeader(batch.data()), earlier.readThroughNs, earlier.refusalNs));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static ByteBuf copyHeader(ByteBuf batch) {
+        return Unpooled.wrappedBuffer(ByteBufUtil.getBytes(batch, batch.readerIndex(), RecordBatches.HEADER_BYTES));
+    }
+
+    private static long readProducerId(ByteBuf batch) {
+        return batch.getLong(batch.readerIndex() + RecordBatches.PRODUCER_ID_OFFSET);
     }
 
     /** Runs {@code append} for batches that a client has sent to this node, after those that it sent to the previous leader. */

@@ -140,6 +140,7 @@ final class Shard implements BudgetedShard {
                             getInfo().id(),
                             forwarding.startTerm(elected),
                             handoverCosts,
+forwarding::awaitRetryAfterGap,
                             waitingRequests::retryRequests)
                     : null;
             jobWriter = elected != null && !input

@@ -98,6 +98,11 @@ final class ShardForwarding {
         }
     }
 
+    /** See {@link ForwardingSession#awaitRetryAfterGap}. */
+    boolean awaitRetryAfterGap(ProducedBatch batch) {
+        return session != null && session.awaitRetryAfterGap(batch);
+    }
+
     void closeConnection(long connectionId) {
         if (forwarder != null) {
             forwarder.closeConnection(connectionId);
