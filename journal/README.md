@@ -26,6 +26,7 @@ The [manual](../README.md) describes the present.
 - [shuffle-detours](decisions/shuffle-detours.md): A late connection's frames are duplicated through a third host; acknowledgements ride on the reverse traffic.
 - [starved-relays](decisions/starved-relays.md): One rare restart takes readers and relays off hosts with steal; key groups stay.
 - [fast-leaders](decisions/fast-leaders.md): Shards move to the replica with the lowest tail delay, within about a second.
+- [move-costs](decisions/move-costs.md): A move for speed that stalls rows waits until the slow leader has cost as much; where a free move's time goes.
 - [paying-restarts](decisions/paying-restarts.md): Spare slots keep tasks off hosts with steal, and no restart only evens out an idle job.
 - [hot-keys](decisions/hot-keys.md): Counts are combined before the second shuffle, and a lagging window key group delays no commit.
 - [held-records](decisions/held-records.md): Records wait for the watermark in time buckets, and are copied once. **Partly superseded** by [large-steps](decisions/large-steps.md): deduplication sorts the records of each millisecond. [event-path](decisions/event-path.md) replaced the buckets.

@@ -70,4 +70,4 @@ Before, librdkafka's rows were still 2.6 s late when the runs ended, 5 s after t
 Their times were not kept, so **these runs do not show that none is due to the drain.**
 
 **The standard load gained nothing measurable here.** In the trace of its slowest 1%, `hold` fell from 270 and 99 ms to 2, 17 and 45, and `input` rose from 120 and 46 to 429, 166 and 174, since the read clock now waits instead.
-Its producers are steady, so their hold had already ended with their return. What remains includes the start of the command's JVM on the same cores, and was not divided further.
+Its producers are steady, so their hold had already ended with their return. What remains includes the start of the command's JVM on the same cores, and is [divided here](move-costs.md#where-a-free-moves-time-goes).

@@ -1,5 +1,12 @@
 package dev.gangway.coordinator;
 
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
+import dev.gangway.coordinator.fixtures.JobSpecs;
+import java.time.Duration;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.coordinator.fixtures.SimulatedCluster;
@@ -16,7 +23,8 @@ class FastLeaderTest {
     private final SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 3);
 
     FastLeaderTest() {
-        cluster.submitJob("job", 3);
+JobSpec spec = JobSpecs.createSpec("job", 3);
+cluster.submitJob(spec.replaceSource(new SourceBuilder(spec.source()).setMaxOutOfOrdernessMs(JobSpec.Source.DEFAULT_MAX_OUT_OF_ORDERNESS_MS).buildSource()));
     }
 
     @Test
@@ -104,6 +112,33 @@ class FastLeaderTest {
 
         setHandoverCost(TopicKind.INPUT, HandoverCost.NONE);
         cluster.waitUntil(() -> countLeaders("log-1") == 0, 2);
+    }
+
+    /** As on one overloaded machine whose nodes have different addresses. No move can help. */
+    @ParameterizedTest(name = "meanPauseMs={0} meanRunMs={1} cost={2}")
+    @CsvSource({"20, 100, NONE, 15", "50, 1000, BACKOFF, 0"})
+    void equalRandomPausesRarelyMoveAShard(int meanPauseMs, int meanRunMs, HandoverCost cost, long maxMoveCount) {
+setHandoverCost(TopicKind.INPUT, cost);
+setHandoverCost(TopicKind.OUTPUT, cost);
+        cluster.logNodes.keySet().forEach(id -> pauseRandomly(cluster.getHost(id), meanPauseMs, meanRunMs));
+        List<Long> epochs = listLeaderEpochs();
+        cluster.runForMs(100_000);
+
+        long moveCount = listLeaderEpochs().stream().mapToLong(Long::longValue).sum()
+                - epochs.stream().mapToLong(Long::longValue).sum();
+        assertThat(moveCount).isLessThanOrEqualTo(maxMoveCount);
+    }
+
+    private void pauseRandomly(SimulatedHost host, int meanPauseMs, int meanRunMs) {
+        host.pauseProcess();
+        cluster.simulator.scheduleAction(drawDuration(meanPauseMs), () -> {
+            host.resumeProcess();
+            cluster.simulator.scheduleAction(drawDuration(meanRunMs), () -> pauseRandomly(host, meanPauseMs, meanRunMs));
+        });
+    }
+
+    private Duration drawDuration(int meanMs) {
+        return Duration.ofNanos((long) (1e6 * meanMs * cluster.simulator.getRandom().nextExponential()));
     }
 
     private void setHandoverCost(TopicKind kind, HandoverCost cost) {

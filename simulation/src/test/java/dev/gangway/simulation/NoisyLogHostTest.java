@@ -18,7 +18,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Each host that leads an input shard reports steal in turn. The shard moves only when its producers follow without a stall. */
+/** Each host that leads an input shard reports steal in turn. The shard moves only when its producers follow without a stall, and no record can become late. */
 @Execution(ExecutionMode.CONCURRENT)
 class NoisyLogHostTest {
     private static final String TOPIC = "input";
@@ -29,16 +29,16 @@ class NoisyLogHostTest {
     /** The tail delays of a node's first 20 s are unknown. */
     private static final int IDLE_SECONDS = 15;
 
-    @ParameterizedTest(name = "kind={0} steady={1} finalized={2}")
+    @ParameterizedTest(name = "kind={0} steady={1} finalized={2} disorderMs={3}")
     @CsvSource({
-        "JAVA, true, true, 3",
-        "JAVA, false, true, 1",
-        "LIBRDKAFKA_WITHOUT_ID, true, true, 0",
-        "OLD_CLIENT, false, true, 0",
-        "OLD_CLIENT_WITHOUT_ID, false, true, 0",
-        "JAVA, false, false, 0"
+        "JAVA, true, true, 50, 3",
+        "JAVA, false, true, 500, 1",
+        "JAVA, false, true, 50, 0",
+        "LIBRDKAFKA_WITHOUT_ID, true, true, 500, 0",
+        "OLD_CLIENT, false, true, 500, 0",
+        "JAVA, false, false, 500, 0"
     })
-    void movesForSpeedDoNotStallTheWatermark(Kind kind, boolean steady, boolean finalized, long expectedMoveCount) {
+    void movesForSpeedDoNotStallTheWatermark(Kind kind, boolean steady, boolean finalized, long disorderMs, long expectedMoveCount) {
         RecoveryFixture fixture = finalized ? new RecoveryFixture(3) : RecoveryFixture.createBeforeFinalization(3, 1);
         fixture.cluster.getLogNodes().forEach(fixture.cluster::startKafkaEndpoint);
         fixture.runForSeconds(IDLE_SECONDS);
@@ -47,7 +47,7 @@ class NoisyLogHostTest {
         JobSpec spec = RecoveryFixture.createSpec(JOB, List.of())
                 .replaceSource(new SourceBuilder(TOPIC, JobSpec.Format.JSON)
                         .setEventTimeField("event_time")
-                        .setMaxOutOfOrdernessMs(50)
+                        .setMaxOutOfOrdernessMs(disorderMs)
                         .buildSource());
         fixture.submitJob(spec);
         for (int index = 0; index < (steady ? 1 : 4); index++) {

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.shard;
 
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.coordinator.membership.TailDelays;
 import dev.gangway.protocol.cluster.HandoverCost;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -22,6 +23,9 @@ final class MoveCosts {
 
     /** The share of a loss that remains after an interval in which the shard has no faster successor. */
     private static final double LOSS_DECAY_FACTOR = 0.9;
+
+    /** The other log nodes report a longer pause as a silence, which holds the watermark. */
+    private static final long MAX_UNHELD_PAUSE_MS = 400;
 
     private final ShardHealth health;
     private Map<Integer, Loss> lossesByShardId = Map.of();
@@ -58,6 +62,9 @@ final class MoveCosts {
 
     /** Whether {@code shards}, which the job with {@code source} reads or writes, may move now. They then share one stall. */
     boolean isMoveAffordable(List<ShardInfo> shards, JobSpec.Source source) {
+        if (shards.stream().anyMatch(shard -> risksLateRecords(shard, source))) {
+            return false;
+        }
         long stallMs = shards.stream()
                 .mapToLong(shard -> predictStallMs(shard, source))
                 .max()
@@ -69,6 +76,16 @@ final class MoveCosts {
                 .anyMatch(loss -> loss.delayMsS >= costMsS && loss.durationMs >= MIN_SLOW_TIME_FACTOR * stallMs);
     }
 
+    /** A slow host pauses, and no read clock covers a request that waits in a former leader's socket after the read passes. */
+    private boolean risksLateRecords(ShardInfo shard, JobSpec.Source source) {
+        HandoverCost cost = findCost(shard);
+        return shard.kind() == TopicKind.INPUT
+                && cost != HandoverCost.NONE
+                && cost != HandoverCost.UNFINISHED_HANDOVER
+                && source.eventTimeField() != null
+                && source.maxOutOfOrdernessMs() < MAX_UNHELD_PAUSE_MS;
+    }
+
     /** Whether another change of the leader would turn the last one into a fault. */
     boolean hasUnfinishedHandover(ShardInfo shard) {
         return findCost(shard) == HandoverCost.UNFINISHED_HANDOVER;
@@ -77,7 +94,8 @@ final class MoveCosts {
     private long predictStallMs(ShardInfo shard, JobSpec.Source source) {
         return switch (findCost(shard)) {
             // Such a shard stays, and the others of its topic have the same clients.
-            case NONE, UNFINISHED_HANDOVER -> 0;
+            case UNFINISHED_HANDOVER -> 0;
+case NONE, LATE_REDIRECT -> 0;
             case BACKOFF -> BACKOFF_STALL_MS;
             case PRODUCER_TIMEOUT -> Math.max(BACKOFF_STALL_MS, source.producerTimeoutMs());
             case RETRY_TIMEOUT -> Math.max(source.retryTimeoutMs(), source.producerTimeoutMs());

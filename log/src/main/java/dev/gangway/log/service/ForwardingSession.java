@@ -1,6 +1,5 @@
 package dev.gangway.log.service;
 
-import io.netty.buffer.ByteBufUtil;
 import dev.gangway.log.fault.ClientQueueMonitor;
 import dev.gangway.log.fault.PendingHandovers;
 import dev.gangway.log.fault.ProducerClient;
@@ -21,6 +20,7 @@ import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Collections;

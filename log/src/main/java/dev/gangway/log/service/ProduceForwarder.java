@@ -104,9 +104,9 @@ final class ProduceForwarder {
         return connectionId + node.getIncarnation() - appointment.leaderIncarnation();
     }
 
-    /** What {@link #submitBatches} would cost for {@code client}, if the next leader is new to the topic. */
-    static HandoverCost predictCost(ProducerClient client, boolean idempotent, boolean hasIrregularProducers) {
-        if (client.kind() == ProducerClient.Kind.REDIRECTED && !(client.usesTls() && hasIrregularProducers)) {
+    /** What {@link #submitBatches} would cost for {@code client}. */
+    static HandoverCost predictCost(ProducerClient client, boolean idempotent, boolean needsRetryToConnect) {
+        if (client.kind() == ProducerClient.Kind.REDIRECTED && !needsRetryToConnect) {
             return HandoverCost.NONE;
         } else if (!idempotent) {
             return HandoverCost.RETRY_TIMEOUT;

@@ -140,7 +140,7 @@ final class Shard implements BudgetedShard {
                             getInfo().id(),
                             forwarding.startTerm(elected),
                             handoverCosts,
-forwarding::awaitRetryAfterGap,
+                            forwarding::awaitRetryAfterGap,
                             waitingRequests::retryRequests)
                     : null;
             jobWriter = elected != null && !input
@@ -242,9 +242,8 @@ forwarding::awaitRetryAfterGap,
                 || !services.node().getTopology().supportsVersion(VersionRange.VERSION_8)) {
             return null;
         }
-        return forwarding
-                .findObstacle()
-                .orElse(handoverCosts.findMaxCost(services.node().getNanoTime()));
+HandoverCost cost = handoverCosts.findMaxCost(services.node().getNanoTime());
+return inputWriter == null ? cost : forwarding.findInputCost(inputWriter, cost);
     }
 
     ShardForwarding getForwarding() {

@@ -16,7 +16,6 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One input shard's roles in planned leader changes: a {@link ProduceForwarder} after its term, and a {@link ForwardingSession} in it. */
@@ -67,15 +66,16 @@ final class ShardForwarding {
         return previous;
     }
 
-    /** The cost of a change of the leader that would be a fault, whatever the kinds of the clients. */
-    Optional<HandoverCost> findObstacle() {
-        InputWriter writer = shard.getInputWriter();
+    /** The cost of a change of the leader, which is at least the {@code clientCost} of its producers' kinds. */
+    HandoverCost findInputCost(InputWriter writer, HandoverCost clientCost) {
         if (session != null && session.expectsRequests()) {
-            return Optional.of(HandoverCost.UNFINISHED_HANDOVER);
+            return HandoverCost.UNFINISHED_HANDOVER;
+        } else if (writer.getProducerBytes() > MAX_PRODUCER_BYTES) {
+            return HandoverCost.RETRY_TIMEOUT;
         }
-        return writer != null && writer.getProducerBytes() > MAX_PRODUCER_BYTES
-                ? Optional.of(HandoverCost.RETRY_TIMEOUT)
-                : Optional.empty();
+        return clientCost == HandoverCost.NONE && services.faults().hasIrregularProducers(shard.getTopics().get(0).id())
+                ? HandoverCost.LATE_REDIRECT
+                : clientCost;
     }
 
     void endTerm() {
