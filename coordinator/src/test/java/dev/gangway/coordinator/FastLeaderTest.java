@@ -1,30 +1,32 @@
 package dev.gangway.coordinator;
 
-import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.job.SourceBuilder;
-import dev.gangway.coordinator.fixtures.JobSpecs;
-import java.time.Duration;
-import dev.gangway.simulatedruntime.SimulatedHost;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.coordinator.fixtures.JobSpecs;
 import dev.gangway.coordinator.fixtures.SimulatedCluster;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.cluster.HandoverCost;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each of three log nodes leads one shard of each kind. No delay here is sustained, so none excludes a node. */
 class FastLeaderTest {
     private final SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 3);
 
     FastLeaderTest() {
-JobSpec spec = JobSpecs.createSpec("job", 3);
-cluster.submitJob(spec.replaceSource(new SourceBuilder(spec.source()).setMaxOutOfOrdernessMs(JobSpec.Source.DEFAULT_MAX_OUT_OF_ORDERNESS_MS).buildSource()));
+        JobSpec spec = JobSpecs.createSpec("job", 3);
+        cluster.submitJob(spec.replaceSource(new SourceBuilder(spec.source())
+                .setMaxOutOfOrdernessMs(JobSpec.Source.DEFAULT_MAX_OUT_OF_ORDERNESS_MS)
+                .buildSource()));
     }
 
     @Test
@@ -118,8 +120,8 @@ cluster.submitJob(spec.replaceSource(new SourceBuilder(spec.source()).setMaxOutO
     @ParameterizedTest(name = "meanPauseMs={0} meanRunMs={1} cost={2}")
     @CsvSource({"20, 100, NONE, 15", "50, 1000, BACKOFF, 0"})
     void equalRandomPausesRarelyMoveAShard(int meanPauseMs, int meanRunMs, HandoverCost cost, long maxMoveCount) {
-setHandoverCost(TopicKind.INPUT, cost);
-setHandoverCost(TopicKind.OUTPUT, cost);
+        setHandoverCost(TopicKind.INPUT, cost);
+        setHandoverCost(TopicKind.OUTPUT, cost);
         cluster.logNodes.keySet().forEach(id -> pauseRandomly(cluster.getHost(id), meanPauseMs, meanRunMs));
         List<Long> epochs = listLeaderEpochs();
         cluster.runForMs(100_000);
@@ -133,12 +135,14 @@ setHandoverCost(TopicKind.OUTPUT, cost);
         host.pauseProcess();
         cluster.simulator.scheduleAction(drawDuration(meanPauseMs), () -> {
             host.resumeProcess();
-            cluster.simulator.scheduleAction(drawDuration(meanRunMs), () -> pauseRandomly(host, meanPauseMs, meanRunMs));
+            cluster.simulator.scheduleAction(
+                    drawDuration(meanRunMs), () -> pauseRandomly(host, meanPauseMs, meanRunMs));
         });
     }
 
     private Duration drawDuration(int meanMs) {
-        return Duration.ofNanos((long) (1e6 * meanMs * cluster.simulator.getRandom().nextExponential()));
+        return Duration.ofNanos(
+                (long) (1e6 * meanMs * cluster.simulator.getRandom().nextExponential()));
     }
 
     private void setHandoverCost(TopicKind kind, HandoverCost cost) {

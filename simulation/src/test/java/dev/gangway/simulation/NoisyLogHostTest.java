@@ -38,7 +38,8 @@ class NoisyLogHostTest {
         "OLD_CLIENT, false, true, 500, 0",
         "JAVA, false, false, 500, 0"
     })
-    void movesForSpeedDoNotStallTheWatermark(Kind kind, boolean steady, boolean finalized, long disorderMs, long expectedMoveCount) {
+    void movesForSpeedDoNotStallTheWatermark(
+            Kind kind, boolean steady, boolean finalized, long disorderMs, long expectedMoveCount) {
         RecoveryFixture fixture = finalized ? new RecoveryFixture(3) : RecoveryFixture.createBeforeFinalization(3, 1);
         fixture.cluster.getLogNodes().forEach(fixture.cluster::startKafkaEndpoint);
         fixture.runForSeconds(IDLE_SECONDS);

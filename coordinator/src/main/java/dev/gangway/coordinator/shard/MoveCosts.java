@@ -1,10 +1,10 @@
 package dev.gangway.coordinator.shard;
 
-import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.coordinator.membership.TailDelays;
 import dev.gangway.protocol.cluster.HandoverCost;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.HashMap;
 import java.util.List;
@@ -95,7 +95,7 @@ final class MoveCosts {
         return switch (findCost(shard)) {
             // Such a shard stays, and the others of its topic have the same clients.
             case UNFINISHED_HANDOVER -> 0;
-case NONE, LATE_REDIRECT -> 0;
+            case NONE, LATE_REDIRECT -> 0;
             case BACKOFF -> BACKOFF_STALL_MS;
             case PRODUCER_TIMEOUT -> Math.max(BACKOFF_STALL_MS, source.producerTimeoutMs());
             case RETRY_TIMEOUT -> Math.max(source.retryTimeoutMs(), source.producerTimeoutMs());

@@ -242,8 +242,8 @@ final class Shard implements BudgetedShard {
                 || !services.node().getTopology().supportsVersion(VersionRange.VERSION_8)) {
             return null;
         }
-HandoverCost cost = handoverCosts.findMaxCost(services.node().getNanoTime());
-return inputWriter == null ? cost : forwarding.findInputCost(inputWriter, cost);
+        HandoverCost cost = handoverCosts.findMaxCost(services.node().getNanoTime());
+        return inputWriter == null ? cost : forwarding.findInputCost(inputWriter, cost);
     }
 
     ShardForwarding getForwarding() {

@@ -73,7 +73,9 @@ final class ShardForwarding {
         } else if (writer.getProducerBytes() > MAX_PRODUCER_BYTES) {
             return HandoverCost.RETRY_TIMEOUT;
         }
-        return clientCost == HandoverCost.NONE && services.faults().hasIrregularProducers(shard.getTopics().get(0).id())
+        return clientCost == HandoverCost.NONE
+                        && services.faults()
+                                .hasIrregularProducers(shard.getTopics().get(0).id())
                 ? HandoverCost.LATE_REDIRECT
                 : clientCost;
     }
