@@ -15,7 +15,9 @@ import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -122,6 +124,27 @@ class ForwardingTest {
         assertThat(pollFaults(1_000)).isEmpty();
         cluster.getHost("log2").killProcess();
         assertThat(pollFaults(100)).doesNotContain(Fault.LEADER_CHANGE);
+    }
+
+    @ParameterizedTest(name = "passesHaveEnded={0}")
+    @ValueSource(booleans = {false, true})
+    void readClockWaitsForAPauseOfThePreviousLeader(boolean passesHaveEnded) throws Exception {
+        cluster.getCoordinator().appointLeader(1, "log1");
+        poller.pollEvents(passesHaveEnded ? 1_000 : 100);
+        cluster.getHost("log0").pauseProcess();
+        long arrivalMs = cluster.getSimulator().getCurrentTimeMs();
+        sendBatch("log0", LIBRDKAFKA, NO_PRODUCER_ID, 0, 1);
+        cluster.getSimulator().scheduleAction(Duration.ofMillis(150), cluster.getHost("log0")::resumeProcess);
+        poller.pollEvents(100);
+        cluster.runForMs(200);
+
+        ByteBuf batch = cluster.readPartition("log1", INPUT_TOPIC, 0, 1).batches();
+        long readClockMs = batch.getLong(batch.readerIndex() + RecordBatches.BASE_TIMESTAMP_OFFSET);
+        KnownIssue.expectFailureIf(
+                passesHaveEnded,
+                "former-leader-pause-late",
+                "stored read clock",
+                () -> assertThat(readClockMs).as("stored read clock").isLessThanOrEqualTo(arrivalMs));
     }
 
     @Test
