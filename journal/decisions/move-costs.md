@@ -40,7 +40,7 @@ A test of the handover found that a pause of under 300 ms makes a record late if
 ## Consumers
 
 librdkafka backs off for `fetch.error.backoff.ms`, 500 ms, after `NOT_LEADER_OR_FOLLOWER`. From 2.10 on it resets that at the new leader (its changelog, issue 4970). So any consumer but that one and Java with hints makes an output move costly.
-Java's rule is from [the redirect](redirect.md). No consumer but the benchmark's own, which is Java, was timed.
+Java applies a Fetch response's hint at once (`AbstractFetch`). No consumer but the benchmark's own, which is Java, was timed.
 
 ## One overloaded host
 
