@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -196,6 +197,44 @@ class DiscardedStateTest {
                 .isNotEmpty()
                 .hasSizeLessThan(oldRowCount)
                 .hasSameSizeAs(fixture.readRows(hasLaterLoss ? "cards.successor-2" : "cards.successor-1"));
+    }
+
+    /** The job reads another's rows, and a later loss is accepted first. Its first input topic is deleted in between. */
+    @Test
+    void chainedJobAndItsReaderStartBeforeAnEarlierLoss() {
+        LongFunction<JobSpec> createChainedJob = sizeSeconds -> createJob(sizeSeconds)
+                .replaceSource(new SourceBuilder(createJob(0).source())
+                        .setTopic("upstream-unique")
+                        .buildSource());
+        fixture.submitJob(CountingFixture.createJob("upstream", null, JobSpec.Mode.LIVE, EARLIEST));
+        fixture.submitJob(createChainedJob.apply(4));
+        sendEvents(5);
+        base.runForSeconds(2);
+        Runnable restore = base.saveDirectories(base.listShardDirectories(TopicKind.INPUT));
+        long lossMs = fixture.getTimeMs();
+        sendEvents(3);
+        fixture.updateJob(createChainedJob.apply(0));
+        fixture.submitJob(ChainedJobsTest.createReader("cards", "window_end", "card"));
+        sendEvents(11);
+        Runnable restoreLater = base.saveDirectories(base.listShardDirectories(TopicKind.INPUT));
+        sendEvents(2);
+        restoreLater.run();
+        base.runForSeconds(5);
+        assertThat(base.acceptDataLoss().successions()).hasSize(2);
+        base.runForSeconds(3);
+        base.callAdmin((service, id) -> service.deleteTopic(new AdminRequest.DeleteTopic(id, "upstream-unique")));
+        restore.run();
+        base.runForSeconds(5);
+
+        assertThat(base.acceptDataLoss().successions())
+                .extracting(Succession::predecessor)
+                .containsExactly("upstream.successor-1", "job.successor-1", "reader");
+        assertThat(base.getJob("job.successor-1").successor().overlapFromMs()).isLessThanOrEqualTo(lossMs);
+        base.runForSeconds(15);
+        assertThat(fixture.readSplicedRows("merchants")).hasSize(5);
+        assertThat(fixture.readRows("chained.successor-1"))
+                .isNotEmpty()
+                .hasSameSizeAs(fixture.readRows("cards.successor-2"));
     }
 
     /** The lost events are the oldest, so the removed topic has counted them. */

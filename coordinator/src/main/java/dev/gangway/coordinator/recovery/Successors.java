@@ -35,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -118,12 +119,11 @@ public final class Successors {
                             Math.min(first.maxStartMs(), second.maxStartMs()),
                             first.cause()));
             for (Job reader : listReaders(metadata, job, other -> recomputesRemovedInput(job, startMs, other))) {
-                selectJob(
-                        reader,
-                        Watermarks.MAX,
-                        lossTimeMs,
-                        lacksOldRows,
-                        "job " + job.spec().name() + ", which writes its input, has ended");
+                String readerCause = "job " + job.spec().name() + ", which writes its input, has ended";
+                selectJob(reader, Watermarks.MAX, lossTimeMs, lacksOldRows, readerCause);
+                // The loss may precede the reader's start, so that the rows of its predecessors count lost records.
+                metadata.listPredecessors(reader)
+                        .forEach(predecessor -> selectJob(predecessor, Watermarks.MAX, lossTimeMs, readerCause));
             }
         }
     }
@@ -215,7 +215,13 @@ public final class Successors {
         return sorted;
     }
 
+    /** The input topic of a replaced job may be deleted, so the last successor stands for it. */
     private int countUpstreamJobs(Job job) {
+        Succession succession = job.lineage().successor();
+        Job successor = succession == null ? null : metadata.findJob(succession.successor());
+        if (successor != null && Objects.equals(succession, successor.lineage().predecessor())) {
+            return countUpstreamJobs(successor);
+        }
         Job writer = metadata.findWriter(job.definition().inputTopicId());
         return writer == null ? 0 : 1 + countUpstreamJobs(writer);
     }
