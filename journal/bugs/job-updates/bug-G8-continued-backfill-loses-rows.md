@@ -10,7 +10,9 @@
 For such input, both suspensions now begin at the last event of the partition that is furthest behind.
 
 **upgraded-continuation.** A job that 0.6.0 has continued has no suspension, and its changelogs lack the windows that corrections need. `ContinuationRepair` stores the suspension and rebuilds the state, also in its readers after the finalization.
-It needs the input, and an end that is over 5 minutes ahead: a job that passed the end before the repair's fence would mix the corrections of both limits. `ContinuationRecountTest` has the repair, and the expected failure of a nearer end.
+A job that passed the end before the repair's fence would mix the corrections of both limits, so the first version needed an end over 5 minutes ahead. The repair now begins a switch, whose fence shows whether a partition has passed the end, and replaces the end of that switch.
+A first attempt let the switch wait for the end instead, and repaired in a separate step. That failed, because a waiting job has already committed the end, so its switch ends at once.
+`ContinuationRecountTest.continuationOfAnEarlierReleaseCountsPromptEvents` upgrades 16, 10 and 3 s before the end. No repair is possible once the job has passed the end, or if retention has deleted its input: the changelogs lack those windows.
 
 **Not fixed: the delay.** No stage writes a row until that end.
 

@@ -250,6 +250,36 @@ class JobLifecycleTest {
         assertThat(job.coverage().get(0).detail()).startsWith("job-new gets its first row at");
     }
 
+    /** Only the bootstrap finds the deletion, as it does if a former stage still writes the topic at the update. */
+    @Test
+    void laggingJobThatCatchesUpDuringAnUpdateSkipsNoWindowWhoseInputIsRetained() {
+        JobSpec.Window window = JobSpecs.createWindow(1, "job-new");
+        JobSpec update = JobSpecs.createSpec("job", 2, List.of(window));
+        long retentionMs = update.buildRetention().currentMs();
+        long firstExactRowMs = 101
+                + retentionMs
+                + Math.max(retentionMs, window.findLargestSizeMs())
+                + update.source().maxClockSkewMs()
+                + update.source().computeWatermarkHistoryMs();
+        for (int delayMs = 0; delayMs <= 60; delayMs += 5) {
+            SimulatedCluster lagging = new SimulatedCluster(1, 4, 4, 3);
+            lagging.submitJob("job", 2);
+            lagging.runForMs(500);
+            lagging.behavior.inputDeletedThroughMs = 100;
+            lagging.simulator.scheduleAction(
+                    Duration.ofMillis(delayMs), () -> lagging.behavior.watermarkOffsetMs = 2 * firstExactRowMs);
+            lagging.updateJob(update);
+            lagging.runForMs(1_000);
+
+            assertThat(lagging.checker.getLastDeployment("job").stages())
+                    .as("delayMs=%d", delayMs)
+                    .filteredOn(stage -> stage.stageId() == 3)
+                    .singleElement()
+                    .satisfies(stage -> assertThat(window.findRowTime(stage.historyStart()))
+                            .isLessThanOrEqualTo(firstExactRowMs + window.slideMs()));
+        }
+    }
+
     @Test
     void jobWhoseEarlierInputIsDeletedSaysUntilWhenItsRowsAreIncomplete() {
         cluster.behavior.inputDeletedThroughMs = 100;

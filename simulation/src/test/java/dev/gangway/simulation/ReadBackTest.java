@@ -106,6 +106,46 @@ class ReadBackTest {
         fixture.base.runForSeconds(7);
     }
 
+    /**
+     * Restarts of the log prevent every reset point in the read-back, so the job reads all retained input. That has reset
+     * points if it includes enough of the {@code calmSeconds} before the restarts.
+     */
+    @ParameterizedTest(name = "losesState={0} calmSeconds={1}")
+    @CsvSource({"false, 120, 150, false", "true, 120, 150, false", "false, 20, 100, true"})
+    void resetPointBeforeTheReadBackMakesAllRetainedInputExact(
+            boolean losesState, int calmSeconds, int retentionSeconds, boolean mayDiffer) {
+        fixture.submitJob(createJob("job", EARLIEST, CARDS));
+        sendPromptAndLateEvents(calmSeconds);
+        for (int second = calmSeconds; second < 180; second += 10) {
+            fixture.base.getLogNode(0).killProcess();
+            fixture.base.getLogNode(0).restartProcess();
+            fixture.base.runForSeconds(4);
+            sendPromptAndLateEvents(6);
+        }
+        shortenRetention(retentionSeconds * 1_000L);
+        long startMs = fixture.getTimeMs();
+        if (losesState) {
+            fixture.loseChangelogs("cards");
+        } else {
+            fixture.updateJob(createJob("job", EARLIEST, CARDS, ADDED));
+        }
+        sendPromptAndLateEvents(5);
+        fixture.stopSending("job");
+
+        assertThat(saysThatRowsMayDiffer("job")).isEqualTo(mayDiffer);
+        if (!losesState && !mayDiffer) {
+            assertRowsOfReference("added", startMs);
+        }
+    }
+
+    private void sendPromptAndLateEvents(int durationSeconds) {
+        for (int second = 0; second < durationSeconds; second++) {
+            fixture.sendEventToAllPartitions(fixture.getTimeMs());
+            fixture.sendEvent(2, fixture.getTimeMs() - 1_000);
+            fixture.base.runForSeconds(1);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void addedStageAndNewJobHoldForAPauseOfALingeringProducer(boolean isFinalized) {

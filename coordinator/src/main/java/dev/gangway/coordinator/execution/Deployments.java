@@ -99,7 +99,8 @@ final class Deployments {
                         endWatermark,
                         definition.parentId() != 0,
                         LatestStart.findSubmissionEndMs(metadata, job),
-                        endWatermark != Watermarks.MIN && JobTransitions.closesRounds(metadata, job)),
+                        endWatermark != Watermarks.MIN && JobTransitions.closesRounds(metadata, job),
+                        definition.findCheckFromMs()),
                 base);
     }
 

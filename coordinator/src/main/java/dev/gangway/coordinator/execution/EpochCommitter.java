@@ -6,7 +6,6 @@ import dev.gangway.coordinator.metadata.BootstrapProgress;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.InputRange;
 import dev.gangway.coordinator.metadata.Job;
-import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Topic;
@@ -95,7 +94,7 @@ final class EpochCommitter {
         return ambiguousStart;
     }
 
-    /** Whether the read-back has proved ambiguous after the job's start, as only one that retention has shortened can. */
+    /** Whether the read-back has proved ambiguous after the job's start, as one that retention has shortened can, or with all retained input. */
     boolean hasAmbiguousRows() {
         return ambiguousRows;
     }
@@ -145,7 +144,7 @@ final class EpochCommitter {
         // A commit would pass the evidence, so it waits until the definition records it.
         ambiguousRows = collector.hasAmbiguousStart()
                 && !job.checksStart()
-                && job.definition().readBack() == JobDefinition.ReadBack.CHECKED;
+                && job.definition().hasPassingCheck();
         if (commit != null
                 && !ambiguousStart
                 && !ambiguousRows

@@ -96,8 +96,12 @@ public final class StageBootstraps {
                 parent.firstCopyId(),
                 List.of(),
                 false,
-                readBack,
+                JobDefinition.ReadBack.CHECKED,
+                false,
                 false);
+        if (readBack == JobDefinition.ReadBack.ALL) {
+            bootstrap = bootstrap.extendReadBack(transaction.getMetadata().getClusterVersion());
+        }
         transaction.addChange(new Change.DefineJob(bootstrapId, bootstrap, timeMs));
         transaction.addChange(new Change.InheritCheckpoints(bootstrapId, parent.id()));
 
@@ -212,17 +216,13 @@ public final class StageBootstraps {
     public static void startStages(Transaction transaction, Job parent, Job bootstrap, long timeMs) {
         long missingThroughMs =
                 InputRange.findRange(transaction.getMetadata(), bootstrap).missingThroughMs();
-        ToLongFunction<JobDefinition.Stage> historyStarts = stage -> Math.max(
-                bootstrap.definition().findCompleteFromMs(stage, missingThroughMs),
-                findAbsentFieldsEndMs(bootstrap.definition()));
+        ToLongFunction<JobDefinition.Stage> historyStarts =
+                stage -> findHistoryStart(bootstrap, stage, missingThroughMs);
         long watermark = parent.findCommittedEpoch().watermark();
         // A parent that lags advances towards timeMs until a switch stops it, so a short delay costs fewer rows.
         long maxSwitchMs = Math.max(watermark, Math.min(timeMs, watermark + DELETION_MARGIN_MS));
-        if (bootstrap.definition().listBootstrappingStages().stream()
-                        .anyMatch(stage -> historyStarts.applyAsLong(stage) > maxSwitchMs)
-                && watermark >= parent.definition().startMs()
-                && !hasFormerStage(parent, bootstrap)) {
-            abandonBootstrap(transaction, parent, timeMs);
+        if (startsAfter(transaction.getMetadata(), parent, bootstrap, maxSwitchMs)) {
+            JobSwitches.beginSwitch(transaction, parent, null, "starting the added stages", timeMs);
             return;
         }
         for (Job job : List.of(parent, bootstrap)) {
@@ -241,12 +241,30 @@ public final class StageBootstraps {
             if (job.id() == parent.id()
                     && !parent.checksStart()
                     && bootstrap.definition().readBack() == JobDefinition.ReadBack.ALL
-                    && (missingThroughMs != Watermarks.MIN || InputRange.mayDifferFromAllInput(parent))) {
+                    && ((missingThroughMs != Watermarks.MIN
+                                    && !bootstrap.definition().checksAllInput())
+                            || InputRange.mayDifferFromAllInput(parent))) {
                 definition = definition.replaceReadBack(JobDefinition.ReadBack.INCOMPLETE);
             }
             transaction.addChange(new Change.DefineJob(job.id(), definition, timeMs));
         }
         restartBootstrap(transaction, parent, bootstrap);
+    }
+
+    private static long findHistoryStart(Job bootstrap, JobDefinition.Stage stage, long missingThroughMs) {
+        return Math.max(
+                bootstrap.definition().findCompleteFromMs(stage, missingThroughMs),
+                findAbsentFieldsEndMs(bootstrap.definition()));
+    }
+
+    /** Whether a stage of {@code bootstrap} would have earlier windows if it started empty in {@code parent} at {@code switchMs}. */
+    private static boolean startsAfter(Metadata metadata, Job parent, Job bootstrap, long switchMs) {
+        long missingThroughMs = InputRange.findRange(metadata, bootstrap).missingThroughMs();
+        return bootstrap.definition().listBootstrappingStages().stream()
+                        .anyMatch(stage -> findHistoryStart(bootstrap, stage, missingThroughMs) > switchMs)
+                && parent.findCommittedEpoch().watermark()
+                        >= parent.definition().startMs()
+                && !hasFormerStage(parent, bootstrap);
     }
 
     /** Under the former decoding rules, a field that a record's schema lacks is absent. Such records precede the result. */
@@ -287,14 +305,30 @@ public final class StageBootstraps {
         }
     }
 
-    /** The stages start empty instead, and emit only the windows that they see completely. */
-    private static void abandonBootstrap(Transaction transaction, Job parent, long timeMs) {
+    /**
+     * Precedes the end of a switch that changes no definition, and returns {@code parent} afterwards. If a bootstrap would start its
+     * stages after that switch, they start empty instead, and emit only the windows that they see completely. Only the switch can
+     * decide that: a job that lags advances by any amount until its fence.
+     */
+    public static Job abandonLateBootstrap(Transaction transaction, Job parent, long timeMs) {
+        Metadata metadata = transaction.getMetadata();
+        boolean isLate = parent.findRunningDefinition().equals(parent.definition())
+                && metadata.listBootstraps(parent).stream()
+                        .anyMatch(bootstrap -> bootstrap.findCommittedEpoch().epoch() > 0
+                                && startsAfter(
+                                        metadata,
+                                        parent,
+                                        bootstrap,
+                                        parent.findCommittedEpoch().watermark()));
+        if (!isLate) {
+            return parent;
+        }
         deleteBootstraps(transaction, parent);
-        JobSwitches.beginSwitch(transaction, parent, null, "starting the added stages", timeMs);
         JobDefinition definition = parent.definition()
                 .replaceStages(stage ->
                         stage.bootstrapping() ? stage.replaceHistory(JobDefinition.Stage.NEXT_SWITCH, false) : stage);
         transaction.addChange(new Change.DefineJob(parent.id(), definition, timeMs));
+        return transaction.getMetadata().getJob(parent.id());
     }
 
     /** The bootstrap's tasks go where the parent has the same key groups. It has no standbys. */

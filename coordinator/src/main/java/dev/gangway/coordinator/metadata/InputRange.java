@@ -161,7 +161,8 @@ public record InputRange(Job job, long missingThroughMs, Cause cause) {
         return definition.formerRowsMayDiffer()
                 || definition.readBack() == JobDefinition.ReadBack.INCOMPLETE
                 || (definition.readBack() == JobDefinition.ReadBack.ALL
-                        && (missingThroughMs != Watermarks.MIN || continuesUncheckedRows));
+                        && ((missingThroughMs != Watermarks.MIN && !definition.checksAllInput())
+                                || continuesUncheckedRows));
     }
 
     /** {@link JobDefinition#formerRowsMayDiffer} for a new start of {@code job}. */

@@ -148,7 +148,7 @@ public record Job(
 
     /** Whether the job is still checking its read-back. It has then written no row since its start. */
     public boolean checksStart() {
-        return findCommittedEpoch().watermark() < definition.findCheckUntilMs();
+        return !definition.checksAllInput() && findCommittedEpoch().watermark() < definition.findCheckUntilMs();
     }
 
     /** The time of the job's first rows. A rebuild of its state has replaced that in its definition. */

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param removedStages whose output topics an update may continue
  * @param rebuilt whether the job has lost its state, and has started again at {@code startMs}
  * @param formerRowsMayDiffer whether {@link InputRange#mayDiffer} was true before the job started again
+ * @param checksAllInput whether the read-back is {@link ReadBack#ALL}, and no member has found that input ambiguous too. The job
+ *     does not start again for this check, so it is not {@link Job#checksStart}
  */
 public record JobDefinition(
         JobSpec spec,
@@ -43,7 +45,8 @@ public record JobDefinition(
         List<RemovedStage> removedStages,
         boolean rebuilt,
         ReadBack readBack,
-        @Since(VersionRange.VERSION_8) boolean formerRowsMayDiffer) {
+        @Since(VersionRange.VERSION_8) boolean formerRowsMayDiffer,
+        @Since(VersionRange.VERSION_8) boolean checksAllInput) {
 
     /** The status lists this many former definitions, and any earlier ones that corrections or the types of row fields still need. */
     public static final int MAX_FORMER_WINDOW_COUNT = 64;
@@ -389,18 +392,35 @@ public record JobDefinition(
                 : spec.source().computeWatermarkHistoryMs();
     }
 
+    /** Whether members check the read-back, and this definition records no failure of that check. */
+    public boolean hasPassingCheck() {
+        return readBack == ReadBack.CHECKED || checksAllInput;
+    }
+
+    /** As in {@link Deployment.Bounds}. */
+    public long findCheckFromMs() {
+        return checksAllInput ? replaceReadBack(ReadBack.CHECKED).findReadFromMs() : 0;
+    }
+
     /** As in {@link Deployment.Bounds}. */
     public long findCheckUntilMs() {
-        return readBack == ReadBack.CHECKED
-                ? Math.max(Watermarks.MIN, Watermarks.roundDownToStep(startMs))
-                : Watermarks.MIN;
+        return hasPassingCheck() ? Math.max(Watermarks.MIN, Watermarks.roundDownToStep(startMs)) : Watermarks.MIN;
     }
 
     public JobDefinition replaceReadBack(ReadBack newReadBack) {
         return replaceStart(startMs, newReadBack);
     }
 
+    /** The result reads all retained input. From cluster version 8 on, it checks that input too. */
+    public JobDefinition extendReadBack(int clusterVersion) {
+        return replaceStart(startMs, ReadBack.ALL, clusterVersion >= VersionRange.VERSION_8);
+    }
+
     JobDefinition replaceStart(long newStartMs, ReadBack newReadBack) {
+        return replaceStart(newStartMs, newReadBack, false);
+    }
+
+    private JobDefinition replaceStart(long newStartMs, ReadBack newReadBack, boolean newChecksAllInput) {
         return new JobDefinition(
                 spec,
                 inputTopicId,
@@ -415,7 +435,8 @@ public record JobDefinition(
                 removedStages,
                 rebuilt,
                 newReadBack,
-                formerRowsMayDiffer);
+                formerRowsMayDiffer,
+                newChecksAllInput);
     }
 
     JobDefinition replaceFormerRowsMayDiffer(boolean newFormerRowsMayDiffer) {
@@ -433,7 +454,8 @@ public record JobDefinition(
                 removedStages,
                 rebuilt,
                 readBack,
-                newFormerRowsMayDiffer);
+                newFormerRowsMayDiffer,
+                checksAllInput);
     }
 
     public JobDefinition replaceSpec(JobSpec newSpec) {
@@ -464,7 +486,8 @@ public record JobDefinition(
                 newRemovedStages,
                 rebuilt,
                 readBack,
-                formerRowsMayDiffer);
+                formerRowsMayDiffer,
+                checksAllInput);
     }
 
     /** The stages of a successor, without their topics. It writes the rows from {@code timeMs} on, and corrects the earlier ones too. */
@@ -521,7 +544,8 @@ public record JobDefinition(
                         removedStages,
                         true,
                         ReadBack.CHECKED,
-                        formerRowsMayDiffer)
+                        formerRowsMayDiffer,
+                        false)
                 .addLookupWindows(stage -> !stage.bootstrapping());
     }
 

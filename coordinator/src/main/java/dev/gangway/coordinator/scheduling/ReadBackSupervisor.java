@@ -103,18 +103,28 @@ public final class ReadBackSupervisor {
         Execution execution = executor.findExecution(reader);
         return execution != null
                 && execution.getDriver().hasAmbiguousRows()
-                && reader.definition().readBack() == JobDefinition.ReadBack.CHECKED;
+                && reader.definition().hasPassingCheck();
     }
 
     /** {@code reader} is a copy or a bootstrap of {@code job}. A job that still checks its own start must keep doing so. */
     private static void markIncomplete(Transaction transaction, Job job, Job reader) {
-        for (Job marked : reader.definition().parentId() == 0 ? List.of(reader) : List.of(reader, job)) {
-            if (!marked.checksStart()) {
-                transaction.addChange(new Change.DefineJob(
-                        marked.id(),
-                        marked.definition().replaceReadBack(JobDefinition.ReadBack.INCOMPLETE),
-                        marked.submittedAtMs()));
-            }
+        boolean readsAllInput = reader.definition().checksAllInput();
+        markReadBack(
+                transaction, reader, readsAllInput ? JobDefinition.ReadBack.ALL : JobDefinition.ReadBack.INCOMPLETE);
+        // Before a bootstrap's first commit, no missing input is known. StageBootstraps.startStages marks the job then.
+        if (reader.definition().parentId() != 0
+                && (!readsAllInput
+                        || InputRange.findRange(transaction.getMetadata(), reader)
+                                        .missingThroughMs()
+                                != Watermarks.MIN)) {
+            markReadBack(transaction, job, JobDefinition.ReadBack.INCOMPLETE);
+        }
+    }
+
+    private static void markReadBack(Transaction transaction, Job job, JobDefinition.ReadBack readBack) {
+        if (!job.checksStart()) {
+            transaction.addChange(
+                    new Change.DefineJob(job.id(), job.definition().replaceReadBack(readBack), job.submittedAtMs()));
         }
     }
 
@@ -148,7 +158,8 @@ public final class ReadBackSupervisor {
         replaceDefinitions(
                 transaction,
                 transaction.getMetadata().getJob(job.id()),
-                definition -> definition.replaceReadBack(JobDefinition.ReadBack.ALL));
+                definition ->
+                        definition.extendReadBack(transaction.getMetadata().getClusterVersion()));
         scheduler.deployJob(
                 transaction,
                 job.id(),

@@ -96,6 +96,7 @@ public final class JobDefinitions {
                         List.of(),
                         false,
                         JobDefinition.ReadBack.CHECKED,
+                        false,
                         false)
                 .addLookupWindows(stage -> true);
     }
@@ -186,7 +187,8 @@ public final class JobDefinitions {
                         List.copyOf(removedStages),
                         old.rebuilt(),
                         old.readBack(),
-                        old.formerRowsMayDiffer())
+                        old.formerRowsMayDiffer(),
+                        old.checksAllInput())
                 .addLookupWindows(stage -> old.findStage(stage.stageId()) == null
                         && !replacesRunningStage(job, requireNonNull(spec.findWindow(stage.stageId()))));
     }

@@ -109,7 +109,8 @@ public final class LiveContinuation {
                         old.removedStages(),
                         true,
                         JobDefinition.ReadBack.CHECKED,
-                        InputRange.findFormerRowsMayDiffer(transaction.getMetadata(), job)),
+                        InputRange.findFormerRowsMayDiffer(transaction.getMetadata(), job),
+                        false),
                 timeMs));
         transaction.addChange(new Change.FenceJob(job.id(), null));
         TopicOperations.applyOutputRetentions(transaction, update);

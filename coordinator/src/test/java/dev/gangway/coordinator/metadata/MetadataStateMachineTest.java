@@ -109,6 +109,7 @@ class MetadataStateMachineTest {
                 List.of(),
                 false,
                 JobDefinition.ReadBack.CHECKED,
+                false,
                 false);
         stateMachine.applyCommand(proposeChanges(
                 createTopic(1), createTopic(2), new Change.DefineJob(1, job, 0), createAttempt(), createCommit(1, 5)));

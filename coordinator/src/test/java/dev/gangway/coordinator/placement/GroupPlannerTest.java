@@ -62,6 +62,7 @@ class GroupPlannerTest {
                 List.of(),
                 false,
                 JobDefinition.ReadBack.CHECKED,
+                false,
                 false);
         Job job = new Job(
                 1,

@@ -34,6 +34,7 @@ class JobUpdatesTest {
                         List.of(),
                         false,
                         JobDefinition.ReadBack.CHECKED,
+                        false,
                         false),
                 new AdminRequest.UpdateJob("request", update, List.of(explicitFields)));
     }

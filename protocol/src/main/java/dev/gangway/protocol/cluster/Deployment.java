@@ -102,6 +102,7 @@ public record Deployment(
      * @param bootstrap whether the attempt only bootstraps stages that an update has added to another job
      * @param submissionEndMs unless it is 0, each record that is appended from this time on must have an effective time of at least {@code startMs}
      * @param closesRounds whether the job ends for good at {@code endWatermark}, so that the open rounds of corrections end there too
+     * @param checkFromMs unless it is 0, the check of the watermark has the deadline of a read-back from this later time
      */
     public record Bounds(
             long readFromMs,
@@ -110,9 +111,10 @@ public record Deployment(
             long endWatermark,
             boolean bootstrap,
             @Since(VersionRange.VERSION_8) long submissionEndMs,
-            @Since(VersionRange.VERSION_8) boolean closesRounds) {
+            @Since(VersionRange.VERSION_8) boolean closesRounds,
+            @Since(VersionRange.VERSION_8) long checkFromMs) {
         public static final Bounds UNBOUNDED =
-                new Bounds(Long.MIN_VALUE, Watermarks.MIN, Watermarks.MIN, Watermarks.MAX, false, 0, false);
+                new Bounds(Long.MIN_VALUE, Watermarks.MIN, Watermarks.MIN, Watermarks.MAX, false, 0, false, 0);
 
         /** No changelog gets an entry from this time on; {@link Watermarks#MAX} unless {@code closesRounds}. */
         public long findRoundsEndMs() {

@@ -113,7 +113,7 @@ final class MessageCodecTest {
                 16,
                 17,
                 18,
-                new Deployment.Bounds(19, 20, 22, 21, true, 0, false),
+                new Deployment.Bounds(19, 20, 22, 21, true, 0, false, 0),
                 new Deployment.CommittedEpoch(
                         22,
                         23,
