@@ -15,4 +15,4 @@ So the bootstrap read all retained input, which has several reset points. But th
 | the deadline of a read-back from the first retained record | a fault in those first 135 s would cause the line in the same way |
 | a new constant of `ReadBack` | the enums of cluster version 7 are fixed |
 
-**Test.** `ReadBackTest.resetPointBeforeTheReadBackMakesAllRetainedInputExact`.
+**Test.** `ReadBackTest.resetPointBeforeTheReadBackMakesAllRetainedInputExact` and `allRetainedInputWithoutAResetPointMayDiffer`.

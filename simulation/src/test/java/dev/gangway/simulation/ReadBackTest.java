@@ -106,23 +106,19 @@ class ReadBackTest {
         fixture.base.runForSeconds(7);
     }
 
-    /**
-     * Restarts of the log prevent every reset point in the read-back, so the job reads all retained input. That has reset
-     * points if it includes enough of the {@code calmSeconds} before the restarts.
-     */
-    @ParameterizedTest(name = "losesState={0} calmSeconds={1}")
-    @CsvSource({"false, 120, 150, false", "true, 120, 150, false", "false, 20, 100, true"})
-    void resetPointBeforeTheReadBackMakesAllRetainedInputExact(
-            boolean losesState, int calmSeconds, int retentionSeconds, boolean mayDiffer) {
+    /** Restarts of the log prevent every reset point in the read-back, so the job reads all retained input. */
+    @ParameterizedTest(name = "losesState={0}")
+    @ValueSource(booleans = {false, true})
+    void resetPointBeforeTheReadBackMakesAllRetainedInputExact(boolean losesState) {
         fixture.submitJob(createJob("job", EARLIEST, CARDS));
-        sendPromptAndLateEvents(calmSeconds);
-        for (int second = calmSeconds; second < 180; second += 10) {
+        sendPromptAndLateEvents(120);
+        for (int count = 0; count < 6; count++) {
             fixture.base.getLogNode(0).killProcess();
             fixture.base.getLogNode(0).restartProcess();
             fixture.base.runForSeconds(4);
             sendPromptAndLateEvents(6);
         }
-        shortenRetention(retentionSeconds * 1_000L);
+        shortenRetention(150_000);
         long startMs = fixture.getTimeMs();
         if (losesState) {
             fixture.loseChangelogs("cards");
@@ -132,10 +128,31 @@ class ReadBackTest {
         sendPromptAndLateEvents(5);
         fixture.stopSending("job");
 
-        assertThat(saysThatRowsMayDiffer("job")).isEqualTo(mayDiffer);
-        if (!losesState && !mayDiffer) {
+        assertThat(saysThatRowsMayDiffer("job")).isFalse();
+        if (!losesState) {
             assertRowsOfReference("added", startMs);
         }
+    }
+
+    /** The input from before the finalization has no reset point. */
+    @ParameterizedTest(name = "losesState={0}")
+    @ValueSource(booleans = {false, true})
+    void allRetainedInputWithoutAResetPointMayDiffer(boolean losesState) {
+        fixture = new CountingFixture(RecoveryFixture.createBeforeFinalization(1, 1));
+        fixture.submitJob(createJob("job", EARLIEST, CARDS));
+        sendPromptAndLateEvents(120);
+        shortenRetention(100_000);
+        fixture.base.finalizeUpgrade();
+        sendPromptAndLateEvents(2);
+        if (losesState) {
+            fixture.loseChangelogs("cards");
+        } else {
+            fixture.updateJob(createJob("job", EARLIEST, CARDS, ADDED));
+        }
+        sendPromptAndLateEvents(3);
+        fixture.stopSending("job");
+
+        assertThat(saysThatRowsMayDiffer("job")).isTrue();
     }
 
     private void sendPromptAndLateEvents(int durationSeconds) {
