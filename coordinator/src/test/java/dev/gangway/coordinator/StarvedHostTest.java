@@ -91,6 +91,28 @@ class StarvedHostTest {
     }
 
     @Test
+    void memoryShortageOfOneJobSpreadsAnotherOverTheOmittedHost() {
+        setStealRatio("worker-0", 0.6);
+        cluster.runForMs(8_000);
+        assertThat(cluster.submitJob("large", 8).workers()).hasSize(7);
+        String workerId = cluster.submitJob("small", 1).workers().get(0);
+        cluster.runForMs(11_000);
+
+        cluster.workers.get(workerId).exceedMemoryLimit("small");
+        cluster.waitUntilRunning("large", status -> status.workers().size() == 8, 5);
+        cluster.waitUntilRunning("small", status -> status.restartCount() == 1, 5);
+    }
+
+    @Test
+    void tasksStayIfTheStateNeedsTheHostsMemory() {
+        cluster.behavior.stateBytes = 800L << 20;
+        cluster.submitJob("job", 8);
+        setStealRatio("worker-0", 0.6);
+        cluster.runForMs(40_000);
+        assertThat(cluster.getJob("job").restartCount()).isZero();
+    }
+
+    @Test
     void slowWorkerStaysExcludedWhileItsHostIsStarved() {
         cluster.submitJob("job", 16);
         setStealRatio("worker-0", 0.6);

@@ -28,6 +28,9 @@ final class HostEvictions {
     /** So a move lowers the wait factor by at least 0.2. */
     private static final long MAX_INTERVAL_MS = 150_000;
 
+    /** Of the workers' memory limits. The state then takes at most two thirds of those that remain. */
+    private static final double MAX_STATE_SHARE = 0.5;
+
     private final LeaderClock clock;
     private final StarvedHosts starvedHosts;
     private final WorkerPool pool;
@@ -70,6 +73,10 @@ final class HostEvictions {
         lastMoveMs = delaysRows ? clock.getTimeMs() : lastMoveMs;
         starvedHosts.evictHosts(busyHosts);
         return true;
+    }
+
+    boolean hasSpareMemory(Metadata metadata, long stateBytes) {
+        return stateBytes <= MAX_STATE_SHARE * pool.sumMemoryLimitBytes(metadata);
     }
 
     private double findMaxWaitFactor(Set<String> hosts) {

@@ -5,6 +5,7 @@ import dev.gangway.coordinator.execution.Execution;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.NodeMode;
+import dev.gangway.coordinator.metadata.TaskGroup;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -57,6 +58,16 @@ final class LostWorkers {
     boolean explainsFailure(Job copy, @Nullable Execution execution) {
         PoolSizes sizes = sizesByCopyId.get(copy.id());
         return isOutOfMemory(execution) && sizes != null && sizes.minimum() < sizes.maximum();
+    }
+
+    /** Whether {@code copy} was placed while workers were missing or left out, and could use more of them now. */
+    boolean canSpread(Job copy, int usableWorkerCount) {
+        PoolSizes sizes = sizesByCopyId.get(copy.id());
+        TaskGroup group = copy.findActiveGroup();
+        return sizes != null
+                && group != null
+                && sizes.minimum() < usableWorkerCount
+                && group.countTasksByWorker().size() < Math.min(usableWorkerCount, group.parallelism());
     }
 
     static boolean isOutOfMemory(@Nullable Execution execution) {

@@ -318,11 +318,23 @@ public final class MovePlanner {
                 .toList();
         boolean evicted = movesByJobId.isEmpty()
                 && loadedJobs.stream().allMatch(this::mayMoveForSpeed)
+                && hostEvictions.hasSpareMemory(store.getProposed(), sumStateBytes(runningJobs))
                 && hostEvictions.evictHosts(store.getProposed(), !loadedJobs.isEmpty());
         if (evicted) {
             loadedJobs.forEach(job -> optionalMoveTimesMs.put(job.id(), clock.getTimeMs()));
         }
         return evicted;
+    }
+
+    private long sumStateBytes(List<Job> jobs) {
+        Map<String, Long> bytesByWorker = new TreeMap<>();
+        for (Job job : jobs) {
+            Execution execution = executor.findExecution(job);
+            if (execution != null) {
+                execution.getDriver().getMetrics().addStateBytes(bytesByWorker);
+            }
+        }
+        return bytesByWorker.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private boolean mayMoveForSpeed(Job job) {

@@ -152,6 +152,11 @@ public final class Scheduler {
                         && copy.state().occupiesSlots()
                         && triggers.containsKey(copy.firstCopyId()))
                 .forEach(copy -> triggers.putIfAbsent(copy.id(), new Trigger(null, "the first copy restarts", false)));
+        for (long copyId : List.copyOf(triggers.keySet())) {
+            listCopiesToSpread(metadata.getJob(copyId))
+                    .forEach(other -> triggers.putIfAbsent(
+                            other.id(), new Trigger(null, "another job has run out of memory", true)));
+        }
         GroupPlanner.Goal goal =
                 triggers.keySet().stream().map(metadata::getJob).anyMatch(this::lacksLostWorkers)
                         ? GroupPlanner.Goal.REDISTRIBUTE
@@ -307,7 +312,23 @@ public final class Scheduler {
     }
 
     private boolean lacksLostWorkers(Job copy) {
-        return lostWorkers.explainsFailure(copy, executor.findExecution(copy));
+        return lostWorkers.explainsFailure(copy, executor.findExecution(copy))
+                || !listCopiesToSpread(copy).isEmpty();
+    }
+
+    /** If {@code copy} has run out of memory, the copies of other jobs whose state could be spread over more workers. */
+    private List<Job> listCopiesToSpread(Job copy) {
+        if (!LostWorkers.isOutOfMemory(executor.findExecution(copy))) {
+            return List.of();
+        }
+        Metadata metadata = store.getProposed();
+        int usableWorkerCount = pool.listUsableWorkers(metadata).size();
+        return metadata.getCopies().stream()
+                .filter(other -> other.firstCopyId() != copy.firstCopyId()
+                        && other.spec().replicas() == 1
+                        && other.state() == JobState.RUNNING
+                        && lostWorkers.canSpread(other, usableWorkerCount))
+                .toList();
     }
 
     /** Returns the next group of each job that has a trigger or must shrink, by id; empty if the job must wait. */

@@ -122,6 +122,14 @@ public final class WorkerPool {
         return listLiveWorkers(session -> isActive(metadata, session) && !isAvoided(session));
     }
 
+    /** Of the workers that are neither drained nor excluded. */
+    long sumMemoryLimitBytes(Metadata metadata) {
+        return membership.getWorkers().stream()
+                .filter(session -> session.isAlive() && isActive(metadata, session) && !isAvoided(session))
+                .mapToLong(session -> session.getRegistration().memoryLimitBytes())
+                .sum();
+    }
+
     private boolean isAvoided(WorkerSession session) {
         return findExclusionEndMs(session) > 0 && !membership.getExclusions().isMemoryNeeded(session.getNodeId());
     }
