@@ -197,6 +197,7 @@ The [manual](../README.md) describes the present.
 - [disk-tail](measurements/disk-tail.md): Where the slowest rows wait with the log on a throttled disk.
 - [full-size-0.7.0](measurements/full-size-0.7.0.md): Latency, drains and faults on 45 hosts, before and after the speed work.
 - [release-0.2.0-soak](measurements/release-0.2.0-soak.md): Measurements up to release 0.2.0: soak runs.
+- [one-host-0.7.0](measurements/one-host-0.7.0.md): Latency and CPU against release 0.6.0, with the log on disk.
 - [main-job-on-one-host](measurements/main-job-on-one-host.md): Latency and CPU against release 0.5.0 on 8 and 150 workers, and what limits the rate.
 - [recovery-on-one-host](measurements/recovery-on-one-host.md): Stalls, restores and drains at 50 and 150 workers, and where their time goes.
 - [several-hosts](measurements/several-hosts.md): What several hosts showed.

@@ -22,6 +22,22 @@ Commit 033cd0bc and release 0.5.0 alternated at 1M/s in memory. The six runs of 
 
 That is 67% and 75% of 0.5.0's CPU time in the medians, against a target of 40%. The highest rate under 250 ms has not doubled: it is about 2.5M/s on 8 workers, where 0.5.0 had a P99 of 258, and 1.5M/s on 150, as in 0.5.0.
 
+| workers | version | P50 | floor's P99 | P99 in the load's first seconds |
+|---|---|---|---|---|
+| 8 | 0.5.0 | 91, 90, 90 | 65, 65, 65 | |
+| 8 | new | 98, 97, 96 | 77, 77, 76 | |
+| 150 | 0.5.0 | 143, 138, 136 | 76, 74, 73 | 1.4 to 1.8 s |
+| 150 | new | 141, 138, 137 | 93, 92, 92 | 2.2 to 3.3 s |
+
+Higher rates have one run each, without a recount:
+
+| workers | events/s | P50 | P99 |
+|---|---|---|---|
+| 8 | 2.5M | 125; 178 with 0.5.0 | 228; 258 with 0.5.0 |
+| 150 | 1.5M | 153 | 203 |
+
+A job without `event_time` had a P99 of 23, 24 and 24 from the send, at 20,000 events/s on three workers and the disk, without a recount.
+
 ### What limits 150 workers at 2M/s
 
 | version | P50 | P99 | floor's P99 | CPU | a log loop runs, waits for a CPU |
