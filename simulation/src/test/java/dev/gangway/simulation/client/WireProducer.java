@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,14 @@ public final class WireProducer {
         }
     }
 
+    /**
+     * The client's {@code request.timeout.ms} (0 for none), {@code max.in.flight.requests.per.connection}, {@code batch.size}
+     * in records, and {@code max.request.size} in batches.
+     */
+    public record Limits(long requestTimeoutMs, int maxInFlightRequests, int maxBatchRecords, int maxRequestBatches) {
+        static final Limits NONE = new Limits(0, PartitionWriter.MAX_IN_FLIGHT, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    }
+
     private static final long LINGER_MS = 5;
     private static final long BACKOFF_MS = 100;
     private static final Duration METADATA_DELAY = Duration.ofMillis(2);
@@ -70,21 +79,25 @@ public final class WireProducer {
     private final SimulatedCluster cluster;
     private final Simulator simulator;
     private final Environment environment;
-    private final TopicInfo topic;
     private final Kind kind;
     private final int producerId;
     private final List<Partition> partitions;
     private final Map<Integer, NodeConnection> connectionsByBrokerId = new TreeMap<>();
+    private Limits limits = Limits.NONE;
+    private long requestCount;
     private int eventCount;
     private boolean ended;
 
     private static final class Partition {
+        final TopicInfo topic;
         final int index;
         final Deque<Batch> batches = new ArrayDeque<>();
         final List<String> eventIds = new ArrayList<>();
         int leaderId;
+        long lastRequestIndex;
 
-        Partition(int index) {
+        Partition(TopicInfo topic, int index) {
+            this.topic = topic;
             this.index = index;
         }
     }
@@ -107,17 +120,27 @@ public final class WireProducer {
     /** Sends {@code eventsPerGap} events to consecutive partitions, after gaps of {@code meanGapMs}. */
     public WireProducer(
             SimulatedCluster cluster, String topicName, Kind kind, int producerId, int meanGapMs, int eventsPerGap) {
+        this(cluster, List.of(topicName), kind, producerId, meanGapMs, eventsPerGap);
+    }
+
+    /** The partitions of {@code topicNames} are numbered consecutively. */
+    public WireProducer(
+            SimulatedCluster cluster, List<String> topicNames, Kind kind, int producerId, int meanGapMs, int eventsPerGap) {
         this.cluster = cluster;
         this.kind = kind;
         this.producerId = producerId;
         simulator = cluster.getSimulator();
         environment = simulator.addHost("producer-" + producerId).start().createEnvironment();
-        topic = cluster.getTopic(topicName);
-        partitions = IntStream.range(0, topic.partitionCount())
-                .mapToObj(Partition::new)
+        partitions = topicNames.stream()
+                .map(cluster::getTopic)
+                .flatMap(topic -> IntStream.range(0, topic.partitionCount()).mapToObj(index -> new Partition(topic, index)))
                 .toList();
         refreshMetadata();
         addEvents(meanGapMs, eventsPerGap);
+    }
+
+    public void setLimits(Limits limits) {
+        this.limits = limits;
     }
 
     public Kind getKind() {
@@ -146,7 +169,7 @@ public final class WireProducer {
     }
 
     private int findLeaderId(Partition partition) {
-        String nodeId = cluster.getShard(topic, partition.index).leader();
+        String nodeId = cluster.getShard(partition.topic, partition.index).leader();
         return cluster.refreshTopology().nodes().stream()
                 .filter(node -> node.id().equals(nodeId))
                 .findFirst()
@@ -167,7 +190,7 @@ public final class WireProducer {
         int firstIndex = simulator.getRandom().nextInt(partitions.size());
         for (int count = 0; count < eventsPerGap; count++) {
             Partition partition = partitions.get((firstIndex + count) % partitions.size());
-            if (partition.batches.isEmpty() || partition.batches.getLast().brokerId >= 0) {
+            if (partition.batches.isEmpty() || partition.batches.getLast().brokerId >= 0 || partition.batches.getLast().records.size() >= limits.maxBatchRecords()) {
                 partition.batches.add(new Batch(partition, partition.eventIds.size(), nowMs + LINGER_MS));
             }
             String eventId = getIdPrefix() + eventCount++;
@@ -196,6 +219,11 @@ public final class WireProducer {
             }
             for (Map.Entry<Integer, List<Batch>> entry : batchesByBrokerId.entrySet()) {
                 List<Batch> batches = entry.getValue();
+                if (batches.size() > limits.maxRequestBatches()) {
+                    // A Java client serves the partitions in turn.
+                    batches.sort(Comparator.comparingLong(batch -> batch.partition.lastRequestIndex));
+                    batches.subList(limits.maxRequestBatches(), batches.size()).clear();
+                }
                 batches.sort((first, second) -> Long.compare(first.sendTimeMs, second.sendTimeMs));
                 hasSent |= connectionsByBrokerId
                         .computeIfAbsent(entry.getKey(), NodeConnection::new)
@@ -231,6 +259,7 @@ public final class WireProducer {
         final int brokerId;
         final Connection connection;
         final Deque<List<Batch>> requests = new ArrayDeque<>();
+        long responseCount;
         boolean ready;
 
         NodeConnection(int brokerId) {
@@ -248,12 +277,20 @@ public final class WireProducer {
         }
 
         boolean trySend(List<Batch> batches) {
-            if (!ready || (kind != Kind.LIBRDKAFKA_WITHOUT_ID && requests.size() == PartitionWriter.MAX_IN_FLIGHT)) {
+            if (!ready || (kind != Kind.LIBRDKAFKA_WITHOUT_ID && requests.size() >= limits.maxInFlightRequests())) {
                 return false;
             }
-            ProduceRequestData.TopicProduceData data = new ProduceRequestData.TopicProduceData().setName(topic.name());
-            for (Batch batch : batches) {
+            ProduceRequestData request =
+                    new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+            Map<String, ProduceRequestData.TopicProduceData> dataByTopic = new TreeMap<>();
+            List<Batch> sentBatches = batches.stream()
+                    .sorted(Comparator.comparing(batch -> batch.partition.topic.name()))
+                    .toList();
+            for (Batch batch : sentBatches) {
+                ProduceRequestData.TopicProduceData data = dataByTopic.computeIfAbsent(
+                        batch.partition.topic.name(), name -> new ProduceRequestData.TopicProduceData().setName(name));
                 batch.inFlight = true;
+                batch.partition.lastRequestIndex = requestCount;
                 batch.brokerId = brokerId;
                 SimpleRecord[] records = batch.records.toArray(SimpleRecord[]::new);
                 data.partitionData()
@@ -269,12 +306,22 @@ public final class WireProducer {
                                                         records)
                                                 : MemoryRecords.withRecords(Compression.NONE, records)));
             }
-            ProduceRequestData request =
-                    new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
-            request.topicData().add(data);
-            requests.add(List.copyOf(batches));
+            request.topicData().addAll(dataByTopic.values());
+            requestCount++;
+            requests.add(sentBatches);
             sendRequest(request, kind.version);
+            if (limits.requestTimeoutMs() > 0) {
+                long requestIndex = responseCount + requests.size() - 1;
+                simulator.scheduleAction(Duration.ofMillis(limits.requestTimeoutMs()), () -> expireRequest(requestIndex));
+            }
             return true;
+        }
+
+        private void expireRequest(long requestIndex) {
+            if (ready && responseCount <= requestIndex) {
+                connection.close();
+                onClose();
+            }
         }
 
         private void sendRequest(ApiMessage body, short version) {
@@ -297,10 +344,10 @@ public final class WireProducer {
             new ResponseHeaderData().read(input, ApiKeys.PRODUCE.responseHeaderVersion(kind.version));
             var results = new ProduceResponseData(input, kind.version)
                     .responses()
-                    .iterator()
-                    .next()
-                    .partitionResponses()
+                    .stream()
+                    .flatMap(topic -> topic.partitionResponses().stream())
                     .iterator();
+            responseCount++;
             for (Batch batch : requests.remove()) {
                 ProduceResponseData.PartitionProduceResponse result = results.next();
                 Errors error = Errors.forCode(result.errorCode());
