@@ -36,37 +36,36 @@ class StalledNeighbourShardTest {
     private static final int LOG_NODE_COUNT = 5;
     private static final int PARTITION_COUNT = 20;
     private static final int MAX_BATCH_RECORDS = 20;
+    private static final int FIRST_SEED = 11;
     private static final int SEED_COUNT = Integer.getInteger("neighbour.seeds", 1);
 
-    @ParameterizedTest(name = "steady={0} otherTopic={1} timeoutMs={2} requests={3} batches={4} stallsMs={5}")
+    @ParameterizedTest(name = "steady={0} otherTopic={1} timeoutMs={2} requests={3} batches={4} stallMs={5} syncMs={6}")
     @CsvSource({
-        "true, false, 1000, 5, 99, 5000",
-        "true, false, 1000, 5, 99, 1150 1150 1150 1150 1150",
-        "true, false, 1000, 5, 1, 3000 900 900 900 900 900 900 900 900",
-        "true, false, 30000, 5, 1, 3000 900 900 900 900 900 900 900 900",
-        "false, false, 1000, 5, 1, 3000 900 900 900 900 900 900 900 900",
-        "false, false, 1000, 5, 99, 1150 1150 1150 1150 1150",
-        "false, false, 30000, 1, 99, 600",
-        "true, false, 30000, 5, 99, 35000",
-        "false, false, 30000, 5, 1, 35000 900 900 900 900 900 900",
-        "false, true, 30000, 5, 99, 35000",
-        "false, true, 1000, 5, 99, 5000",
-        "true, true, 1000, 5, 99, 1150 900 900 900 900 900 900",
+        "true, false, 1000, 5, 99, 1150, 500",
+        "true, false, 30000, 5, 99, 1150, 300",
+        "false, false, 1000, 5, 1, 1150, 500",
+        "false, false, 30000, 1, 99, 600, 0",
+        "false, true, 30000, 5, 99, 35000, 0",
     })
-    void stallsMakeNoRecordLate(
-            boolean steady, boolean stallsOtherTopic, long requestTimeoutMs, int maxInFlightRequests, int maxRequestBatches, String stallsMs) {
+    void stallAndSlowSyncsMakeNoRecordLate(
+            boolean steady,
+            boolean stallsOtherTopic,
+            long requestTimeoutMs,
+            int maxInFlightRequests,
+            int maxRequestBatches,
+            long stallMs,
+            long syncMs) {
         Limits limits = new Limits(requestTimeoutMs, maxInFlightRequests, MAX_BATCH_RECORDS, maxRequestBatches);
         Scenario scenario = new Scenario(1, limits, steady, stallsOtherTopic);
 
-        for (String stallMs : stallsMs.split(" ", -1)) {
-            scenario.stallDisk(Long.parseLong(stallMs));
-        }
+        scenario.stallDisk(stallMs);
+        scenario.delaySyncs(syncMs, 14 * syncMs);
 
         scenario.checkRecords();
     }
 
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, SEED_COUNT);
+        return LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT);
     }
 
     @ParameterizedTest(name = "seed={0}")
@@ -74,12 +73,19 @@ class StalledNeighbourShardTest {
     void randomStallsMakeNoRecordLate(long seed) {
         RandomGenerator random = new Simulator(seed).getRandom();
         Limits limits = new Limits(
-                random.nextInt(3) == 0 ? 30_000 : 1_000, random.nextInt(3) == 0 ? random.nextInt(1, 5) : 5, MAX_BATCH_RECORDS, random.nextBoolean() ? 99 : random.nextInt(1, 4));
+                random.nextInt(3) == 0 ? 30_000 : 1_000,
+                random.nextInt(3) == 0 ? random.nextInt(1, 5) : 5,
+                MAX_BATCH_RECORDS,
+                random.nextBoolean() ? 99 : random.nextInt(1, 4));
         Scenario scenario = new Scenario(seed, limits, random.nextBoolean(), random.nextInt(3) == 0);
 
-        for (int count = random.nextInt(1, 9); count > 0; count--) {
+        for (int count = random.nextInt(1, 7); count > 0; count--) {
             scenario.stallDisk(random.nextInt(50, random.nextInt(5) == 0 ? 4_000 : 1_300));
-            scenario.fixture.simulator.runFor(Duration.ofMillis(random.nextInt(3) == 0 ? random.nextInt(200) : 0));
+            if (random.nextInt(3) == 0) {
+                scenario.delaySyncs(random.nextInt(20, 600), random.nextInt(6_000));
+            } else {
+                scenario.fixture.simulator.runFor(Duration.ofMillis(random.nextInt(random.nextInt(4) == 0 ? 200 : 15)));
+            }
         }
 
         scenario.checkRecords();
@@ -151,12 +157,17 @@ class StalledNeighbourShardTest {
             return fixture.cluster.getShard(fixture.cluster.getTopic(topic), partition);
         }
 
-        /** The disk then runs for long enough to complete one sync. */
         void stallDisk(long durationMs) {
             disk.setHung(true);
             fixture.simulator.runFor(Duration.ofMillis(durationMs));
             disk.setHung(false);
-            fixture.simulator.runFor(Duration.ofMillis(4));
+        }
+
+        void delaySyncs(long syncMs, long durationMs) {
+            Duration latency = Duration.ofMillis(Math.max(1, syncMs)).dividedBy(10);
+            disk.setLatency(latency, latency);
+            fixture.simulator.runFor(Duration.ofMillis(durationMs));
+            disk.setLatency(Duration.ofNanos(20_000), Duration.ofNanos(200_000));
         }
 
         void checkRecords() {

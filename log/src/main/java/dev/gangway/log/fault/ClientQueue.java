@@ -38,6 +38,7 @@ public final class ClientQueue {
     private static final long LONG_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final ClientQueueMonitor monitor;
+    private final ResponseWaits.Wait responseWait;
     /** When the client built each partition's last batch at the earliest, oldest first. */
     private final Map<Integer, Map<Integer, Long>> batchTimesByTopicIdNs = new HashMap<>();
 
@@ -69,6 +70,11 @@ public final class ClientQueue {
         this.monitor = monitor;
         lastRequestNs = monitor.getNanoTime();
         periodStartNs = lastRequestNs;
+        responseWait = monitor.getResponseWaits().createWait();
+    }
+
+    public ResponseWaits.Wait getResponseWait() {
+        return responseWait;
     }
 
     /**

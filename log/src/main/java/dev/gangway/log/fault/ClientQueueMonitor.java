@@ -11,11 +11,17 @@ import java.util.concurrent.TimeUnit;
 public final class ClientQueueMonitor {
     private final EventLoop loop;
     private final Set<ClientQueue> queues = new LinkedHashSet<>();
+    private final ResponseWaits responseWaits;
     private final ClientWaits localWaits = new LocalWaits();
     private final List<ClientWaits> remoteWaits = new ArrayList<>();
 
     public ClientQueueMonitor(EventLoop loop) {
         this.loop = loop;
+        responseWaits = new ResponseWaits(loop);
+    }
+
+    public ResponseWaits getResponseWaits() {
+        return responseWaits;
     }
 
     public ClientQueue createQueue() {

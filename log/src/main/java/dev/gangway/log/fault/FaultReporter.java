@@ -10,13 +10,11 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Yields the {@link FaultReport}s that one input shard stores during one term: the first one, then one for each change. */
 public final class FaultReporter {
-    /** A client stops sending once five requests are unanswered. */
-    private static final long COMMIT_STALL_MS = 40;
-
     /** Every reader gets each log event, so shorter delays are reported only at a limited rate. */
     private static final long LONG_DELAY_MS = 100;
 
@@ -27,6 +25,7 @@ public final class FaultReporter {
     private final TopicFaults topic;
     private final int topicId;
     private final Leader leader;
+    private final StallSeries stalls;
     private final RateLimiter delayLimiter = new RateLimiter(1000, 1000);
     private final Map<Fault, Long> reportedTimesMs = new EnumMap<>(Fault.class);
     private final Set<Fault> pendingFaults = EnumSet.noneOf(Fault.class);
@@ -45,18 +44,25 @@ public final class FaultReporter {
      * @param clockAgeMs the time since the shard's last entry, or -1 for a new shard, which has delayed nobody
      * @param forwarded whether the previous leader forwards its requests, so that to producers the change was only a pause
      */
-    public FaultReporter(FaultDetector detector, Leader leader, int topicId, long clockAgeMs, boolean forwarded) {
+    public FaultReporter(
+            FaultDetector detector,
+            Leader leader,
+            int topicId,
+            long clockAgeMs,
+            boolean forwarded,
+            LongSupplier logClockMs) {
         this.detector = detector;
         this.leader = leader;
         this.topicId = topicId;
         topic = detector.getTopic(topicId);
+        stalls = new StallSeries(detector, topic, logClockMs);
         seenPauseMs = detector.getTotalPauseMs();
         long lastEntryMs = detector.getTimeMs() - clockAgeMs;
         reportedTimesMs.putAll(topic.getLastTimesMs());
         if (clockAgeMs >= 0) {
             reportedTimesMs.values().removeIf(timeMs -> timeMs >= lastEntryMs);
             addIf(pendingFaults, Fault.LEADER_CHANGE, !forwarded);
-            seenPauseMs -= forwarded && clockAgeMs > COMMIT_STALL_MS ? clockAgeMs : 0;
+            seenPauseMs -= forwarded && clockAgeMs > ResponseWaits.STALL_MS ? clockAgeMs : 0;
             boolean restarted = detector.getStartTimeMs() >= lastEntryMs;
             addIf(pendingFaults, Fault.RECONNECT, restarted);
             detector.checkForReboot(topic, clockAgeMs);
@@ -127,9 +133,13 @@ public final class FaultReporter {
                 // Each stall ends with the entries and the blocked producers that it found, so that a slow disk cannot
                 // stop the watermark.
                 commitStalled = true;
+                stalls.recordStart(Math.max(leader.getStalledMs(), findBlockedMs()), detector.getTimeMs());
                 delayReportMs = detector.getTimeMs();
                 leader.awaitCommit(committed -> commitStalled = false);
             }
+        }
+        if (wasDelayed && !report.ongoing().contains(Fault.DELAY)) {
+            stalls.recordEnd(detector.getTimeMs());
         }
         if (report.containsFault(Fault.DELAY)) {
             nextQueueReportMs = detector.getTimeMs() + QUEUE_REPORT_INTERVAL_MS;
@@ -152,10 +162,9 @@ public final class FaultReporter {
             pauseMs = 0;
         }
         boolean wasDelayed = lastReport != null && lastReport.ongoing().contains(Fault.DELAY);
-        // Responses are in order, so another shard's stall also blocks a connection's records for this one.
-        long blockedMs = detector.getClientQueues().findBlockedMs(topicId);
+        long blockedMs = findBlockedMs();
         long stalledMs = Math.max(leader.getStalledMs(), blockedMs);
-        long minStallMs = detector.getClientQueues().isOverdue(topicId) ? 0 : COMMIT_STALL_MS;
+        long minStallMs = detector.getClientQueues().isOverdue(topicId) ? 0 : ResponseWaits.STALL_MS;
         boolean stallContinues = commitStalled || blockedMs > nowMs - delayReportMs;
         long unavailableMs = detector.getUnavailableMs(topicId);
         long silenceMs = detector.findSilenceMs(topic);
@@ -191,14 +200,23 @@ public final class FaultReporter {
                 && !isOtherSilence) {
             return null;
         }
+        boolean beginsStall = !wasDelayed && ongoing.contains(Fault.DELAY);
+        stalledMs = Math.max(stalledMs, beginsStall ? stalls.findBacklogAgeMs(nowMs) : 0);
         long delayMs = Math.max(
                 Math.max(pauseMs, ongoing.contains(Fault.DELAY) ? stalledMs : 0),
                 occurred.contains(Fault.UNAVAILABLE) ? topic.unavailableMs : unavailableMs);
         delayMs = Math.min(Math.max(delayMs, queueDelayMs), FaultReport.MAX_DELAY_MS);
         delayMs = Math.max(delayMs, occurred.contains(Fault.REFUSAL) ? topic.refusedAgeMs : 0);
         // The stall may have begun during the previous one, whose hold can expire before this one ends.
-        addIf(occurred, Fault.DELAY, !wasDelayed && ongoing.contains(Fault.DELAY));
+        addIf(occurred, Fault.DELAY, beginsStall);
         return new FaultReport(ongoing, occurred, irregular, delayMs, silenceMs == NO_SILENCE ? 0 : silenceMs);
+    }
+
+    /** Responses are in order, so another shard's stall also blocks a connection's records for this one. */
+    private long findBlockedMs() {
+        ClientQueueMonitor clients = detector.getClientQueues();
+        return Math.max(
+                clients.findBlockedMs(topicId), clients.getResponseWaits().findStalledMs(topicId));
     }
 
     private static void addIf(Set<Fault> faults, Fault fault, boolean condition) {

@@ -16,7 +16,7 @@ final class RefusalAges {
     static final long RETRY_INTERVAL_MS = 1_500;
 
     /** The default {@code retry_timeout}. */
-    private static final long RETRY_PERIOD_MS = 2_500;
+    static final long RETRY_PERIOD_MS = 2_500;
 
     /** The oldest runs are kept, and their holds cover the later ones. */
     private static final int MAX_RUN_COUNT = 4096;
@@ -31,7 +31,21 @@ final class RefusalAges {
 
     /** Clients have queued records for {@code durationMs}, and can send them from now on. */
     void recordDelay(long durationMs, long nowMs) {
-        recordFault(durationMs, Math.min(2 * durationMs, RETRY_PERIOD_MS), nowMs);
+        recordFault(durationMs, computeRetryPeriodMs(durationMs), nowMs);
+    }
+
+    /** For how long clients send what they have queued during a delay of {@code durationMs}. */
+    static long computeRetryPeriodMs(long durationMs) {
+        return Math.min(2 * durationMs, RETRY_PERIOD_MS);
+    }
+
+    /** The earliest start of a fault that has just ended, or {@code nowMs}. */
+    long findFaultStartMs(long nowMs) {
+        long startMs = nowMs;
+        for (Wait wait : faultWaits) {
+            startMs = nowMs < wait.expiryMs ? Math.min(startMs, wait.startMs) : startMs;
+        }
+        return startMs;
     }
 
     /** The same, if they may take {@code retryPeriodMs} to do so. */
@@ -43,10 +57,7 @@ final class RefusalAges {
     long recordRefusal(long connectionId, int partition, long nowMs) {
         RunKey key = new RunKey(connectionId, partition);
         Wait run = runs.get(key);
-        long startMs = run != null && nowMs < run.expiryMs ? run.startMs : nowMs;
-        for (Wait wait : faultWaits) {
-            startMs = nowMs < wait.expiryMs ? Math.min(startMs, wait.startMs) : startMs;
-        }
+        long startMs = Math.min(run != null && nowMs < run.expiryMs ? run.startMs : nowMs, findFaultStartMs(nowMs));
         if (run != null || runs.size() < MAX_RUN_COUNT) {
             runs.put(key, new Wait(startMs, nowMs + RETRY_PERIOD_MS));
         }

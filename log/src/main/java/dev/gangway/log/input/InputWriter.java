@@ -113,7 +113,7 @@ public final class InputWriter {
         long clockAgeMs = state.getClockMs() == 0
                 ? -1
                 : services.faults().correctClockAgeMs(shardId, clock.getTimeMs() - state.getClockMs());
-        faults = new FaultReporter(services.faults(), leader, topicId, clockAgeMs, previous != null);
+        faults = new FaultReporter(services.faults(), leader, topicId, clockAgeMs, previous != null, clock::getTimeMs);
         if (hasRecords(topic, shardId)) {
             faults.recordAppend();
         }

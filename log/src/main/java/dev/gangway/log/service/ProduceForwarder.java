@@ -266,7 +266,12 @@ final class ProduceForwarder {
                                 appointment.leaderEpoch(),
                                 sentNs,
                                 lagMs,
-                                waits.findBlockedMs(topicId),
+                                Math.max(
+                                        waits.findBlockedMs(topicId),
+                                        services.faults()
+                                                .getClientQueues()
+                                                .getResponseWaits()
+                                                .findStalledMs(topicId)),
                                 waits.predictWaitMs(topicId)),
                         Unpooled.EMPTY_BUFFER);
             }

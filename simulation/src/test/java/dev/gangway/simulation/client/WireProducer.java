@@ -125,7 +125,12 @@ public final class WireProducer {
 
     /** The partitions of {@code topicNames} are numbered consecutively. */
     public WireProducer(
-            SimulatedCluster cluster, List<String> topicNames, Kind kind, int producerId, int meanGapMs, int eventsPerGap) {
+            SimulatedCluster cluster,
+            List<String> topicNames,
+            Kind kind,
+            int producerId,
+            int meanGapMs,
+            int eventsPerGap) {
         this.cluster = cluster;
         this.kind = kind;
         this.producerId = producerId;
@@ -133,7 +138,8 @@ public final class WireProducer {
         environment = simulator.addHost("producer-" + producerId).start().createEnvironment();
         partitions = topicNames.stream()
                 .map(cluster::getTopic)
-                .flatMap(topic -> IntStream.range(0, topic.partitionCount()).mapToObj(index -> new Partition(topic, index)))
+                .flatMap(topic ->
+                        IntStream.range(0, topic.partitionCount()).mapToObj(index -> new Partition(topic, index)))
                 .toList();
         refreshMetadata();
         addEvents(meanGapMs, eventsPerGap);
@@ -190,7 +196,9 @@ public final class WireProducer {
         int firstIndex = simulator.getRandom().nextInt(partitions.size());
         for (int count = 0; count < eventsPerGap; count++) {
             Partition partition = partitions.get((firstIndex + count) % partitions.size());
-            if (partition.batches.isEmpty() || partition.batches.getLast().brokerId >= 0 || partition.batches.getLast().records.size() >= limits.maxBatchRecords()) {
+            if (partition.batches.isEmpty()
+                    || partition.batches.getLast().brokerId >= 0
+                    || partition.batches.getLast().records.size() >= limits.maxBatchRecords()) {
                 partition.batches.add(new Batch(partition, partition.eventIds.size(), nowMs + LINGER_MS));
             }
             String eventId = getIdPrefix() + eventCount++;
@@ -312,7 +320,8 @@ public final class WireProducer {
             sendRequest(request, kind.version);
             if (limits.requestTimeoutMs() > 0) {
                 long requestIndex = responseCount + requests.size() - 1;
-                simulator.scheduleAction(Duration.ofMillis(limits.requestTimeoutMs()), () -> expireRequest(requestIndex));
+                simulator.scheduleAction(
+                        Duration.ofMillis(limits.requestTimeoutMs()), () -> expireRequest(requestIndex));
             }
             return true;
         }
@@ -343,10 +352,9 @@ public final class WireProducer {
             ByteBufferAccessor input = new ByteBufferAccessor(response);
             new ResponseHeaderData().read(input, ApiKeys.PRODUCE.responseHeaderVersion(kind.version));
             var results = new ProduceResponseData(input, kind.version)
-                    .responses()
-                    .stream()
-                    .flatMap(topic -> topic.partitionResponses().stream())
-                    .iterator();
+                    .responses().stream()
+                            .flatMap(topic -> topic.partitionResponses().stream())
+                            .iterator();
             responseCount++;
             for (Batch batch : requests.remove()) {
                 ProduceResponseData.PartitionProduceResponse result = results.next();

@@ -67,6 +67,9 @@ final class KafkaConnection implements Connection.Listener {
     private @Nullable Runnable releaseListener;
 
     private EventLoop.@Nullable Timer releaseTimer;
+    /** The oldest unanswered request, if that is a produce request. */
+    private @Nullable KafkaRequest<?> awaitedRequest;
+
     private long waitingBytes;
     private long runningBytes;
     private boolean hasHigherRequestLimit;
@@ -232,6 +235,7 @@ final class KafkaConnection implements Connection.Listener {
         }
         processing = false;
         reportRequestLimit();
+        reportResponseWait();
         // The log has copied the batches of a running produce request, and bounds them itself.
         requestAccount.setBufferedBytes(waitingBytes + (isProducing() ? 0 : runningBytes));
         responseAccount.updateUnsentBytes();
@@ -254,6 +258,18 @@ final class KafkaConnection implements Connection.Listener {
             clientQueue.stopTracking();
         }
         clientQueue.updateLimit(atLimit);
+    }
+
+    private void reportResponseWait() {
+        KafkaRequest<?> request =
+                isProducing() && runningRequests.element().expectsResponse() ? runningRequests.element() : null;
+        if (request != awaitedRequest) {
+            awaitedRequest = request;
+            clientQueue.getResponseWait().endWait();
+            if (request != null) {
+                clientQueue.getResponseWait().beginWait(request.getOldestBatchTimeMs());
+            }
+        }
     }
 
     private void releaseProducer() {

@@ -29,6 +29,7 @@ public final class KafkaRequest<T extends ApiMessage> {
     private @Nullable Runnable interruptHandler;
     private @Nullable ByteBuf encodedResponse;
     private boolean finished;
+    private long oldestBatchTimeMs = Long.MAX_VALUE;
     private boolean isInterrupted;
 
     KafkaRequest(KafkaConnection connection, RequestHeaderData header, T body, RequestReader reader) {
@@ -62,6 +63,15 @@ public final class KafkaRequest<T extends ApiMessage> {
 
     public long getConnectionId() {
         return connection.getId();
+    }
+
+    /** {@code timeMs} is the creation time of a batch in this produce request. */
+    public void recordBatchTime(long timeMs) {
+        oldestBatchTimeMs = Math.min(oldestBatchTimeMs, timeMs);
+    }
+
+    long getOldestBatchTimeMs() {
+        return oldestBatchTimeMs;
     }
 
     public ClientQueue getClientQueue() {
