@@ -22,26 +22,37 @@ final class PacketLossCheck {
     /** The expected count at a loss of 20% in each direction. */
     private static final int MIN_HANDSHAKE_COUNT = 13;
 
+    /** A loss of 20% in each direction gives fewer in 1% of the checks, and one of 50% in 90%. */
+    private static final int SEVERE_LOSS_HANDSHAKE_COUNT = 8;
+
     /** The ticks for which the check waits for the first handshake, and for that of the last probe. */
     private static final int TIMEOUT_TICKS = 10;
 
     private final Environment environment;
     private final Address address;
+    private final int minHandshakeCount;
     private final Consumer<Boolean> callback;
     private int tickCount;
     private int probeCount;
     private int handshakeCount;
     private boolean finished;
 
-    private PacketLossCheck(Environment environment, Address address, Consumer<Boolean> callback) {
+    private PacketLossCheck(
+            Environment environment, Address address, int minHandshakeCount, Consumer<Boolean> callback) {
         this.environment = environment;
         this.address = address;
+        this.minHandshakeCount = minHandshakeCount;
         this.callback = callback;
     }
 
     /** {@code callback} runs once and not inside this call, with whether the path to {@code address} is usable. */
     static void checkAddress(Environment environment, Address address, Consumer<Boolean> callback) {
-        new PacketLossCheck(environment, address, callback).advanceTick();
+        new PacketLossCheck(environment, address, MIN_HANDSHAKE_COUNT, callback).advanceTick();
+    }
+
+    /** As {@link #checkAddress}, but a path with a loss that TCP's retransmissions compensate is usable. */
+    static void checkSevereLoss(Environment environment, Address address, Consumer<Boolean> callback) {
+        new PacketLossCheck(environment, address, SEVERE_LOSS_HANDSHAKE_COUNT, callback).advanceTick();
     }
 
     private void advanceTick() {
@@ -58,7 +69,7 @@ final class PacketLossCheck {
     }
 
     private void countHandshake() {
-        if (++handshakeCount >= Math.min(probeCount, MIN_HANDSHAKE_COUNT)) {
+        if (++handshakeCount >= Math.min(probeCount, minHandshakeCount)) {
             finishCheck(true);
         }
     }

@@ -24,6 +24,9 @@ final class PathMonitor {
 
     private static final long MAX_DELAY_NS = TimeUnit.SECONDS.toNanos(4);
 
+    /** The value of {@link Stall#delayNs} from which a check also fails at severe packet loss: a stall's second round. */
+    private static final long LOSS_CHECK_DELAY_NS = 4 * MIN_DELAY_NS;
+
     /** The time for which one member has had one durable watermark. */
     private static final class Stall {
         final long watermark;
@@ -82,12 +85,17 @@ final class PathMonitor {
                 .findFirst()
                 .orElse(logAddressesById.get(nodeId));
         if (address != null) {
-            ReachabilityCheck.checkAddress(environment, address, reachable -> {
+            Consumer<Boolean> callback = reachable -> {
                 if (!reachable && stall.equals(stallsByAttempt.get(deployment.attempt()))) {
                     stall.delayNs = MIN_DELAY_NS;
                     reports.accept(new NodeMessage.Unreachable(deployment.attempt(), nodeId));
                 }
-            });
+            };
+            if (stall.delayNs < LOSS_CHECK_DELAY_NS) {
+                ReachabilityCheck.checkAddress(environment, address, callback);
+            } else {
+                PacketLossCheck.checkSevereLoss(environment, address, callback);
+            }
         }
     }
 }
