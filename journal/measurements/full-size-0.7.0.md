@@ -55,3 +55,67 @@ Nothing was busy: a reader's loop ran for 20 to 30% of the time, a log node's fo
 
 The limit is the log hosts' network. With all 18 sending to each other, each received 166 to 434 MB/s, and 277 at the median. Each wrote at least 820 MB/s with syncs, in a burst of 3 GB.
 A drained event costs each of them about 17.5 bytes each way, so the slowest host allows about **9M events/s**, and the median one 15M.
+
+## While the changes merged
+
+Each row is one run on other hosts, from second 30 on. The pool's contention changed more than the code did, so **the rows do not compare the commits.** All were exact, and had no late record in these seconds.
+
+| code | seconds | P50 | P99 of the card rows | median second's P99 | floor P50, P99 | worker hosts |
+|---|---|---|---|---|---|---|
+| `97c46035` | 328 | 279 | 873 | | 97, 254 | three to five starved at a time |
+| `65234df5`, with the first drain, overlap, flush gate and handover | 208 | 127 | 433 | 189 | 77, 205 | up to three |
+| `1ce30a8f`, with the handover and the cold start's hold | 300 | 276 | 1,251 | 446 | 100, 344 | five to seven; nine [moves that did not pay](../decisions/paying-restarts.md) |
+| `20ff5b60` | 278 | 174 | 1,163; 2,339 for the unique rows | 278 | 84, 198 | up to seven |
+
+In the last, the two restarts for a slow worker gave the worst seconds (1,827 and 1,720). Four moves off starved hosts had 284 to 490 at their switch; the ten seconds after three of them were better than those before.
+
+This is the second row, from second 170 to 230:
+
+| phase | typical barrier: half | 90% | last | tail | slowest 1%: half | 90% | last | tail | limit |
+|---|---|---|---|---|---|---|---|---|---|
+| input has arrived | 78 | 83 | 89 | 6 | 80 | 87 | 216 | **129** | 54 |
+| first shuffle | 90 | 91 | 93 | 2 | 221 | 227 | 238 | 11 | 56 |
+| deduplicated | 91 | 92 | 94 | 2 | 222 | 229 | 257 | 28 | 56 |
+| second shuffle | 97 | 98 | 99 | 1 | 271 | 277 | 306 | 29 | 57 |
+| windows | 97 | 98 | 100 | 2 | 272 | 279 | 323 | 44 | 58 |
+| rows durable | 107 | 112 | 116 | 4 | 294 | 307 | 420 | **113** | 62 |
+
+A typical row waits 50 ms for the disorder, 15 for its barrier, 20 for the producers, 16 for the input's commit and fetch, 9 for the shuffles and operators, and 18 for its own commit. So **the median is at twice the limit**.
+One worker host, which lost 4.3 cores from about second 214 on, had about 80% of what the slowest 1% took beyond that. The other bad seconds were those of three log hosts, each until its leaders moved.
+
+### Side by side
+
+`57cfe847` and `97c46035` ran at the same time on the same hosts, each with its own 171 nodes and 1M events/s, for 210 s. Both were exact, with no late record. One run.
+
+| | P50 | P99 | median second's P99 | floor P99 | restarts under load | median P99 of the first 20 s |
+|---|---|---|---|---|---|---|
+| `57cfe847` | 282 | 1,597 | 425 | 485 | 1 | 8,500 to 9,200 |
+| `97c46035` | 307 | 1,629 | 468 | 370 | 4 | 1,700 to 2,100 |
+
+**That shows no gain in P99.** Nine of the 15 worker hosts lost 1.5 cores or more, and one load host 4.8, so both waited for the same producer and hosts.
+The new code's cold start was far worse. Its nodes were 30 s younger, and it restarted in second 4; we did not separate those from [the longer hold](../bugs/late-records/bug-A23-cold-start-gaps.md).
+
+## Faults
+
+`20ff5b60`, once each in one run of 17 minutes, with full state. The log had all 2,040,900,000 acknowledged records, and the sampled rows with their corrections were exact. The last column is one run of 0.6.0 on the same layout, on other hosts.
+
+| fault | card rows at the consumer | 0.6.0 |
+|---|---|---|
+| a log host is silent for 90 s | 1.8 s late at first. Then another replica's disk stalled by itself: up to 11.5 s late, and **241,508 records were late** ([fixed since](../bugs/late-records/bug-stalled-neighbour-shard.md), in the simulation) | 1.7 s |
+| a worker host is silent for 25 s | 2.0 s late | 1.1 s |
+| a log disk at 10 MiB/s; 3% packet loss on a worker host | no change beyond the noise | the same |
+| a zone with the active coordinator is cut off for 60 s | **16 s late**, and again 3 to 4 s as the job grew back | 5.4 s |
+| 1% of the events are 0 to 20 s old, for 45 s | 2.6 to 3 s late for the first 12 s, then as usual. 881,534 of those 900,000 were late | 2.6 s throughout |
+| a suspension of 60 s | the first row after 5 s; caught up after **23 s**, at 9M to 10M events/s | 11 s; 59 s |
+| all nodes are killed, and started 14 s later | a first row after 24 s, and caught up after **62 s**, both from the kill. No lookup was answered for 25 s | 152 s |
+| a stage is added | 1.1 s late, briefly | 2.5 s |
+
+The zone's cut came 30 s after the slow disk had ended, and the log reported shards without a majority for 13 s. We assume that the slow disk's replicas were still catching up; that was not traced.
+In all, log nodes were excluded 14 times.
+
+## Pushing further
+
+| run | result |
+|---|---|
+| 4M events/s from a cold start, 90 s, `20ff5b60` | keeps up, with no late record. From second 30 on, P50 342 and P99 2,803, over a floor of 113 and 505. The card rows were exact. The other recount was stopped when it had read two thirds of the input, so its differences mean nothing, and those rows are unchecked |
+| 1M events/s with event times up to 20 s old, so 98% late; 60 s, `1ce30a8f` with the handover | the rows were up to 13 s late for 40 s, and then under 1 s. The corrections, about 3M a second, were 86 s behind 25 s after the load. Not recounted |

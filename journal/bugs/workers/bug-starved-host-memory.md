@@ -13,3 +13,4 @@ No tasks leave a host while the state exceeds half of the workers' memory limits
 **Cost.** State that grows on three quarters of the workers still runs out of memory once, and the jobs restart then. With state above half of the memory, a starved host keeps its tasks.
 
 **Tests.** `StarvedHostTest.memoryShortageOfOneJobSpreadsAnotherOverTheOmittedHost` and `tasksStayIfTheStateNeedsTheHostsMemory`. They were written with the fix, and have not run without it.
+Both of the tester's reproductions, which failed before, exit with 0 in one run each. In the second no tasks moved; rows still lagged by up to 7.7 s at some time, on an overloaded host, and that was not traced.
