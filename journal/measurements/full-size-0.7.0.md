@@ -119,3 +119,26 @@ In all, log nodes were excluded 14 times.
 |---|---|
 | 4M events/s from a cold start, 90 s, `20ff5b60` | keeps up, with no late record. From second 30 on, P50 342 and P99 2,803, over a floor of 113 and 505. The card rows were exact. The other recount was stopped when it had read two thirds of the input, so its differences mean nothing, and those rows are unchecked |
 | 1M events/s with event times up to 20 s old, so 98% late; 60 s, `1ce30a8f` with the handover | the rows were up to 13 s late for 40 s, and then under 1 s. The corrections, about 3M a second, were 86 s behind 25 s after the load. Not recounted |
+
+## On 150 worker hosts
+
+The same, with one worker on each of 150 hosts of 2 cores. Three runs of 330 s followed each other on the same hosts. The last column is the median of the card rows' P99 in each 5 s, from second 30 on.
+
+| run | code | P50 | P99: card, unique, merchant | floor P50, P99 | recount | 5 s |
+|---|---|---|---|---|---|---|
+| 1 | `3535a745` | 132 | 315, 287, 279 | 75, 117 | exact, none late | 180 |
+| 2 | `65da08e3` | 138 | 822, 619, 805 | 79, 143 | exact, none late | 197 |
+| 3 | the same, without moves off starved hosts under load | | | | none: we ended the run 8 s early by mistake, and lost its report | 232 |
+
+Run 1 had no exclusion, 12 moves of input leaders and nine moves off starved hosts. Their switches had a P99 of 202 to 630, and were four of the run's 13 seconds above 400. The ten seconds after a move were over 10% better in four cases, and as much worse in two.
+Run 2's active coordinator's log was too large to fetch, so its tail is not explained. It alone has the [hold for a series of stalls](../bugs/late-records/bug-stalled-neighbour-shard.md), but its floor was only 26 ms higher.
+Run 3 suggests that the moves lower the typical second. One unchecked run on drifting hosts does not show it.
+
+## What stands in the way
+
+1. **Hosts that lose their cores.** A P99 allows one bad second in 100. A host turned bad every 30 to 40 s even on the calmest hosts, evidence takes 1 to 6 s, and a move of tasks 3 to 11 s more. Only a second copy of the job avoids that wait, and the job file has one.
+2. **The producers' hosts.** The input floor alone had a P99 of 117 to 505 ms. It was over 250 in five of the ten runs that measured it.
+3. **For the drain, the log hosts' network:** leaders sent up to 330 MB/s, where a test of that network gave 166 to 434.
+4. **On one host, the disk,** which [sustains](disk-tail.md) no more than the log writes.
+
+Not tried: overlapping the restart for a slow worker without delaying it, which gave one run's worst seconds; and fewer bytes for each event.
