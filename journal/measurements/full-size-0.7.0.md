@@ -130,14 +130,14 @@ The same, with one worker on each of 150 hosts of 2 cores. Three runs of 330 s f
 | 2 | `65da08e3` | 138 | 822, 619, 805 | 79, 143 | exact, none late | 197 |
 | 3 | the same, without moves off starved hosts under load | | | | none: we ended the run 8 s early by mistake, and lost its report | 232 |
 
-Run 1 had no exclusion, 12 moves of input leaders and nine moves off starved hosts. Their switches had a P99 of 202 to 630, and were four of the run's 13 seconds above 400. The ten seconds after a move were over 10% better in four cases, and as much worse in two.
-Run 2's active coordinator's log was too large to fetch, so its tail is not explained. It alone has the [hold for a series of stalls](../bugs/late-records/bug-stalled-neighbour-shard.md), but its floor was only 26 ms higher.
+Run 1 had no exclusion, 12 moves of input leaders and nine moves off starved hosts. Their switches had a P99 of 202 to 630, and were three of the ten seconds above 400 from second 30 on. The ten seconds after a move were over 10% better in four cases, and as much worse in two.
+Run 2's active coordinator's log was too large to fetch, so its tail is not explained. Unlike run 1 it has the [hold for a series of stalls](../bugs/late-records/bug-stalled-neighbour-shard.md), but its floor was only 26 ms higher.
 Run 3 suggests that the moves lower the typical second. One unchecked run on drifting hosts does not show it.
 
 ## What stands in the way
 
 1. **Hosts that lose their cores.** A P99 allows one bad second in 100. A host turned bad every 30 to 40 s even on the calmest hosts, evidence takes 1 to 6 s, and a move of tasks 3 to 11 s more. Only a second copy of the job avoids that wait, and the job file has one.
-2. **The producers' hosts.** The input floor alone had a P99 of 117 to 505 ms. It was over 250 in five of the ten runs that measured it.
+2. **The producers' hosts.** The input floor alone had a P99 of 117 to 505 ms. It was over 250 in five of the nine runs that measured it.
 3. **For the drain, the log hosts' network:** leaders sent up to 330 MB/s, where a test of that network gave 166 to 434.
 4. **On one host, the disk,** which [sustains](disk-tail.md) no more than the log writes.
 
