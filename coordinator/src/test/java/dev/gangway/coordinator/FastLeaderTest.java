@@ -12,21 +12,25 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each of three log nodes leads one shard of each kind. No delay here is sustained, so none excludes a node. */
 class FastLeaderTest {
-    private final SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 3);
+    private SimulatedCluster cluster = createCluster(50);
 
-    FastLeaderTest() {
+    private static SimulatedCluster createCluster(long disorderMs) {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 3);
         JobSpec spec = JobSpecs.createSpec("job", 3);
         cluster.submitJob(spec.replaceSource(new SourceBuilder(spec.source())
-                .setMaxOutOfOrdernessMs(JobSpec.Source.DEFAULT_MAX_OUT_OF_ORDERNESS_MS)
+                .setMaxOutOfOrdernessMs(disorderMs)
                 .buildSource()));
+        return cluster;
     }
 
     @Test
@@ -91,8 +95,11 @@ class FastLeaderTest {
         assertThat(listLeaderEpochs()).isEqualTo(epochs);
     }
 
-    @Test
-    void moveWithAStallWaitsUntilTheSlowLeaderHasCostAsMuch() {
+    /** With 50 ms of disorder the input shard stays, since a pause of its former leader would make records late. */
+    @ParameterizedTest(name = "disorderMs={0}")
+    @ValueSource(longs = {50, 500})
+    void moveWithAStallWaitsUntilTheSlowLeaderHasCostAsMuch(long disorderMs) throws Exception {
+        cluster = createCluster(disorderMs);
         setHandoverCost(TopicKind.INPUT, HandoverCost.RETRY_TIMEOUT);
         setHandoverCost(TopicKind.OUTPUT, HandoverCost.BACKOFF);
         cluster.throttleHost("log-1", 120, 900);
@@ -102,7 +109,11 @@ class FastLeaderTest {
         cluster.waitUntil(() -> countLeaders("log-1") == 1, 30);
         cluster.runForMs(160_000);
         assertThat(countLeaders("log-1")).isEqualTo(1);
-        cluster.waitUntil(() -> countLeaders("log-1") == 0, 120);
+        KnownIssue.expectFailureIf(
+                disorderMs < 400,
+                "former-leader-pause-late",
+                "timeout",
+                () -> cluster.waitUntil(() -> countLeaders("log-1") == 0, 120));
     }
 
     @Test
@@ -120,6 +131,8 @@ class FastLeaderTest {
     @ParameterizedTest(name = "meanPauseMs={0} meanRunMs={1} cost={2}")
     @CsvSource({"20, 100, NONE, 15", "50, 1000, BACKOFF, 0"})
     void equalRandomPausesRarelyMoveAShard(int meanPauseMs, int meanRunMs, HandoverCost cost, long maxMoveCount) {
+        // A smaller disorder would forbid a costly move of an input shard anyway.
+        cluster = createCluster(500);
         setHandoverCost(TopicKind.INPUT, cost);
         setHandoverCost(TopicKind.OUTPUT, cost);
         cluster.logNodes.keySet().forEach(id -> pauseRandomly(cluster.getHost(id), meanPauseMs, meanRunMs));

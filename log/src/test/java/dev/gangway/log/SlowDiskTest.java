@@ -8,18 +8,24 @@ import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.node.PartitionService.Status;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.simulatedruntime.SimulatedDisk;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A producer sends a batch to shard 1, which {@code log0} leads, in every 10 ms. All times are simulated. */
 class SlowDiskTest {
     private static final int SEND_INTERVAL_MS = 10;
 
+    private final List<Long> latenciesMs = new ArrayList<>();
     private final Map<Long, Long> acknowledgedValuesByOffset = new TreeMap<>();
     private LogCluster cluster;
     private long sentCount;
@@ -35,6 +41,7 @@ class SlowDiskTest {
     private void produceForMs(long durationMs, int batchBytes) {
         for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += SEND_INTERVAL_MS) {
             long value = sentCount++;
+            long sendMs = cluster.getSimulator().getCurrentTimeMs();
             cluster.callService(
                     cluster.getLeader(1),
                     service -> TestBatches.appendBatch(
@@ -45,12 +52,32 @@ class SlowDiskTest {
                             TestBatches.createBatch(-1, -1, -1, 1, 0, value, batchBytes),
                             result -> {
                                 if (result.status() == Status.OK) {
+                                    latenciesMs.add(cluster.getSimulator().getCurrentTimeMs() - sendMs);
                                     assertThat(acknowledgedValuesByOffset.put(result.baseOffset(), value))
                                             .isNull();
                                 }
                             }));
             cluster.runForMs(SEND_INTERVAL_MS);
         }
+    }
+
+    /** A sync takes 44 ms, and the move of a spare file 40. An append should wait only for the running sync and its own. */
+    @ParameterizedTest(name = "startsSegments={0}")
+    @ValueSource(booleans = {true, false})
+    void recycledSegmentDelaysNoAppend(boolean startsSegments) throws Exception {
+        startCluster(1, startsSegments ? 16 << 10 : 1 << 20);
+        cluster.getCoordinator().setRetention(Duration.ofSeconds(startsSegments ? 2 : 3_600), TopicInfo.UNLIMITED);
+        cluster.getNodeIds().forEach(nodeId -> getDisk(nodeId).setLatency(Duration.ofMillis(4), Duration.ofMillis(4)));
+        produceForMs(10_000, 100);
+        cluster.runForMs(1_000);
+
+        assertThat(latenciesMs).hasSize((int) sentCount);
+        long maxLatencyMs = Collections.max(latenciesMs);
+        KnownIssue.expectFailureIf(
+                startsSegments,
+                "segment-start-delay",
+                "maxLatencyMs",
+                () -> assertThat(maxLatencyMs).as("maxLatencyMs").isLessThanOrEqualTo(2 * 44 + 10));
     }
 
     static LongStream listSeeds() {

@@ -36,6 +36,7 @@ class NoisyLogHostTest {
         "JAVA, false, true, 50, 0",
         "LIBRDKAFKA_WITHOUT_ID, true, true, 500, 0",
         "OLD_CLIENT, false, true, 500, 0",
+        "OLD_CLIENT_WITHOUT_ID, false, true, 500, 0",
         "JAVA, false, false, 500, 0"
     })
     void movesForSpeedDoNotStallTheWatermark(
@@ -72,6 +73,7 @@ class NoisyLogHostTest {
             setStealRatio(leader, 0);
         }
 
+        // The stall is 60 ms without a move, and over 1,600 ms with one that holds the watermark.
         assertThat(stallMs).isLessThanOrEqualTo(120);
         assertThat(getShard(fixture).leaderEpoch() - firstEpoch).isEqualTo(expectedMoveCount);
         History topics = new History();

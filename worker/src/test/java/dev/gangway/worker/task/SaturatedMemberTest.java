@@ -10,6 +10,7 @@ import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.runtime.Connection;
 import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -43,7 +44,7 @@ final class SaturatedMemberTest {
     }
 
     @Test
-    void firstRowsOfABacklogLeaveBeforeTheRestOfTheirResponseIsDecoded() {
+    void firstRowsOfABacklogLeaveBeforeTheRestOfTheirResponseIsDecoded() throws Exception {
         List<Long> rowLagsMs = new ArrayList<>();
         Set<Long> fetchedOffsets = new HashSet<>();
         fixture.startLog((request, connection) -> {
@@ -62,6 +63,12 @@ final class SaturatedMemberTest {
         assertThat(rowLagsMs.subList(3, 6))
                 .as("at the end of a response, which has 200 ms")
                 .allSatisfy(lagMs -> assertThat(lagMs).isLessThan(200));
+        KnownIssue.expectFailure(
+                "backlog-row-lag",
+                "lags at later responses",
+                () -> assertThat(rowLagsMs.subList(6, 8))
+                        .as("lags at later responses")
+                        .allSatisfy(lagMs -> assertThat(lagMs).isLessThan(200)));
     }
 
     @Test
