@@ -4,6 +4,7 @@ import static dev.gangway.bridge.SourceMonitor.getMonotonicTimeMs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.testsupport.FakeKafkaBroker;
+import dev.gangway.testsupport.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -54,7 +55,7 @@ class WaitingProducersTest {
     }
 
     @Test
-    void progressWithoutDescribeConfigsWaitsUntilTheSmallerIsrAcceptsARecord() throws InterruptedException {
+    void progressWithoutDescribeConfigsWaitsUntilTheSmallerIsrAcceptsARecord() throws Exception {
         leader.setResponseEditor(response -> {
             if (response instanceof DescribeConfigsResponseData configs) {
                 configs.results().get(0).setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
@@ -64,6 +65,14 @@ class WaitingProducersTest {
 
         leader.setOutOfSyncReplicas(other);
         assertProgressWaits();
+        long waitEndMs = getMonotonicTimeMs();
+        waitForProbes();
+        KnownIssue.expectFailure(
+                "import-idle-isr",
+                "progress of the idle partition",
+                () -> assertThat(getProgressMs())
+                        .as("progress of the idle partition")
+                        .isGreaterThanOrEqualTo(waitEndMs));
 
         leader.setView(List.of(leader), 1L);
         waitForProgress();
@@ -146,13 +155,17 @@ class WaitingProducersTest {
         }
     }
 
-    /** Each probe sends one epoch query to the leader. */
     private void assertProgressWaits() throws InterruptedException {
         long faultMs = getMonotonicTimeMs();
+        waitForProbes();
+        assertThat(getProgressMs()).isLessThanOrEqualTo(faultMs);
+    }
+
+    /** Each probe sends one epoch query to the leader. */
+    private void waitForProbes() throws InterruptedException {
         leader.resetEpochQueryCount();
         while (leader.getEpochQueryCount() < 40) {
             Thread.sleep(2);
         }
-        assertThat(getProgressMs()).isLessThanOrEqualTo(faultMs);
     }
 }

@@ -9,6 +9,7 @@ import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.node.PartitionService;
 import dev.gangway.log.node.PartitionService.Status;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -397,6 +398,10 @@ class ClockStepTest {
         long errorMs = produceBatch(cluster, Duration.ZERO).appendTimeMs()
                 - cluster.getSimulator().getCurrentTimeMs();
         assertThat(errorMs).as("append time error").isGreaterThan(STEP.toMillis() / 2);
+        KnownIssue.expectFailure(
+                "K2",
+                "append time error",
+                () -> assertThat(errorMs).as("append time error").isLessThan(1_000));
     }
 
     @Test

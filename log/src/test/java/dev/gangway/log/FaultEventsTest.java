@@ -19,6 +19,7 @@ import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -709,7 +710,7 @@ class FaultEventsTest {
 
     /** The clients' connections stay open, but no node can tell this from a plain kill. */
     @Test
-    void killOfAllNodesWhileTheNetworkDropsTheirResetsHoldsLikeAPlainKill() {
+    void killOfAllNodesWhileTheNetworkDropsTheirResetsHoldsLikeAPlainKill() throws Exception {
         for (String nodeId : cluster.getNodeIds()) {
             cluster.getSimulator().getNetwork().isolateHost(cluster.getHost(nodeId));
             cluster.getHost(nodeId).killProcess();
@@ -717,7 +718,10 @@ class FaultEventsTest {
         cluster.getSimulator().getNetwork().healAllLinks();
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
 
-        assertThat(collectFaults(pollReports(5_000))).contains(RECONNECT).doesNotContain(SILENT_NODE);
+        Set<Fault> faults = collectFaults(pollReports(5_000));
+        assertThat(faults).contains(RECONNECT).doesNotContain(SILENT_NODE);
+        KnownIssue.expectFailure(
+                "K4", "faults", () -> assertThat(faults).as("faults").contains(SILENT_NODE));
     }
 
     private static long findLastSilenceStartMs(List<LogEvent> events) {
@@ -801,14 +805,19 @@ class FaultEventsTest {
 
     /** Without the hold, the record would be late after its client's backoff. */
     @Test
-    void refusalOfAnIdleProducerWithStaleMetadataIsReported() {
+    void refusalOfAnIdleProducerWithStaleMetadataIsReported() throws Exception {
         cluster.getCoordinator().appointLeader(2, "log2");
         cluster.runForMs(61_000);
         pollReports(200);
         cluster.callService("log1", service -> appendRecord(service, 3));
 
-        assertThat(collectFaults(pollReports(300))).containsExactly(REFUSAL);
+        Set<Fault> faults = collectFaults(pollReports(300));
+        assertThat(faults).containsExactly(REFUSAL);
         assertThat(pollReports(3_000)).isEmpty();
+        KnownIssue.expectFailure(
+                "stale-metadata",
+                "faults",
+                () -> assertThat(faults).as("faults").doesNotContain(REFUSAL));
     }
 
     @Test

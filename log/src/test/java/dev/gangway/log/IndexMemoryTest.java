@@ -14,6 +14,7 @@ import dev.gangway.log.node.PartitionService.Status;
 import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -161,9 +162,21 @@ class IndexMemoryTest {
     }
 
     /** Each erasure would seal a segment, which the other output keeps for a day. */
-    @Test
-    void outputWithAShortRetentionLeavesSpaceForTheSummariesOfItsShard() {
-        startCluster(1, "log.", 16 << 10);
+    @ParameterizedTest(name = "hasLargeLeader={0}")
+    @ValueSource(booleans = {false, true})
+    void outputWithAShortRetentionLeavesSpaceForTheSummariesOfItsShard(boolean hasLargeLeader) throws Exception {
+        startCluster(1, hasLargeLeader ? "log[01]" : "log.", 16 << 10);
+        cluster.getCoordinator().appointLeader(FakeCoordinator.OUTPUT_SHARD, "log2");
+        cluster.awaitHealthy();
+
+        KnownIssue.expectFailureIf(
+                hasLargeLeader,
+                "short-output-retention",
+                "is too small for its index",
+                this::assertOutputsWithUnequalRetentionsContinue);
+    }
+
+    private void assertOutputsWithUnequalRetentionsContinue() {
         int shortTopicId = 20;
         cluster.getCoordinator()
                 .putTopic(new TopicInfo(

@@ -19,6 +19,7 @@ import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.LostOffsets;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.simulatedruntime.SimulatedDisk;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -366,5 +367,19 @@ class ProducerTest {
                             callback)));
             assertThat(result.status()).isEqualTo(Status.UNKNOWN_PARTITION);
         }
+    }
+
+    @Test
+    void storesNoValueAsPlaintext() throws Exception {
+        long value = 0x4111_1111_1111_1111L;
+        cluster.produceBatch(1, 0, TestBatches.createBatch(-1, -1, -1, 1, 0, value, 0));
+        cluster.runForMs(100);
+
+        SimulatedDisk disk = cluster.getHost("log0").getDisk();
+        List<String> paths = disk.listFiles().stream()
+                .filter(path -> HexFormat.of().formatHex(disk.readFile(path)).contains(Long.toHexString(value)))
+                .toList();
+
+        KnownIssue.expectFailure("K38", "shards/1/", () -> assertThat(paths).isEmpty());
     }
 }

@@ -244,7 +244,7 @@ class ReadClockTest {
         long lagMs = arrivalMs - readStoredClockMs(2);
 
         KnownIssue.expectFailure(
-                "saturated-producer",
+                "saturated-producer-wait",
                 "read clock lag",
                 () -> assertThat(lagMs).as("read clock lag").isLessThan(200));
     }
@@ -285,15 +285,20 @@ class ReadClockTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {35, 85})
-    void backlogOfAFrequentProducerStoresTheStartOfItsShortPause(long pauseMs) {
+    @ValueSource(longs = {35, 85, 150})
+    void backlogOfAFrequentProducerStoresTheStartOfItsShortPause(long pauseMs) throws Exception {
         long pauseStartMs = sendBatches(10, 10);
         cluster.runForMs(pauseMs);
         sendBatch();
         cluster.runForMs(10);
         sendBatch();
 
-        assertThat(readStoredClockMs(11)).isBetween(pauseStartMs - 15, pauseStartMs + 1);
+        long storedClockMs = readStoredClockMs(11);
+        KnownIssue.expectFailureIf(
+                pauseMs > 100,
+                "fleet-restart",
+                "to be between",
+                () -> assertThat(storedClockMs).isBetween(pauseStartMs - 15, pauseStartMs + 1));
     }
 
     @ParameterizedTest

@@ -10,6 +10,7 @@ import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.runtime.Connection;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -249,7 +250,7 @@ class RefusalHoldsTest {
     }
 
     @Test
-    void clientThatKeepsReconnectingDelaysTheWatermarkWithoutStoppingIt() {
+    void clientThatKeepsReconnectingDelaysTheWatermarkWithoutStoppingIt() throws Exception {
         fillConnections();
         for (int count = 0; count < 100; count++) {
             assertThat(isRefused()).isTrue();
@@ -257,6 +258,12 @@ class RefusalHoldsTest {
         }
 
         assertThat(getTimeMs() - findHeldClockMs()).isBetween(70_000L, 75_000 + RETRY_TIMEOUT_MS + 100);
+        KnownIssue.expectFailure(
+                "excess-connections",
+                "lag of the held clock",
+                () -> assertThat(getTimeMs() - findHeldClockMs())
+                        .as("lag of the held clock")
+                        .isLessThan(60_000));
     }
 
     /** Silent connections may have used up the excess connections too. */

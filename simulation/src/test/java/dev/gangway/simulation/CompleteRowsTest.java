@@ -373,6 +373,19 @@ class CompleteRowsTest {
                         assertThat(timesMs.get(index) - timesMs.get(index - 1)).isBetween(3_001L, 3_460L));
     }
 
+    @Test
+    void jobThatStartsAmidRecurringIdsPicksTheSameCopiesAfterTheirDeletion() throws Exception {
+        fixture.submitJob(createLiveJob(CARDS));
+        startRecurringIds();
+        deleteOldInput();
+        fixture.submitJob(createJob("other", null, Mode.LIVE, JobSpec.Source.LATEST, createWindow("card", "other")));
+        base.runForSeconds(20);
+        fixture.stopSending("job");
+        fixture.stopSending("other");
+
+        KnownIssue.expectFailure("deleted-first-copies", "rows of other", () -> assertRowsOfReference("other"));
+    }
+
     /** The rebuild's own read-back is retained and unambiguous. Before the finalization, only one without event times can be. */
     @ParameterizedTest(name = "isFinalized={0}, eventTimeField={1}")
     @CsvSource({"true, time", "true,", "false,"})
@@ -533,7 +546,7 @@ class CompleteRowsTest {
     }
 
     @Test
-    void stageThatIsAddedAgainReportsMissingKeysOnlyFromItsSwitch() {
+    void stageThatIsAddedAgainReportsMissingKeysOnlyFromItsSwitch() throws Exception {
         startJob(CARDS, MERCHANTS);
         fixture.updateJob(createLiveJob(CARDS));
         sendEventWithoutMerchant(-1);
@@ -547,6 +560,13 @@ class CompleteRowsTest {
         assertOneMissingKeyRow();
         assertThat(fixture.readRecords("job-exceptions")).allMatch(row -> row.timestampMs() >= switchMs - 1_000);
         fixture.assertRows("merchants", "merchant", EARLIEST);
+        KnownIssue.expectFailure(
+                "K16",
+                "exceptions of both events",
+                () -> assertThat(fixture.readRows("job-exceptions"))
+                        .as("exceptions of both events")
+                        .filteredOn(row -> row.contains("missing_key"))
+                        .hasSize(2));
     }
 
     private void sendEventWithoutMerchant(int id) {
@@ -561,7 +581,7 @@ class CompleteRowsTest {
     }
 
     @Test
-    void latestStartsEarlierByTheOutOfOrdernessAboveTwoSeconds() {
+    void latestStartsEarlierByTheOutOfOrdernessAboveTwoSeconds() throws Exception {
         fixture.sendEvent(7, fixture.getTimeMs());
         base.runForSeconds(1);
         long firstRowMs = fixture.sendEvent(7, fixture.getTimeMs()).timeMs();
@@ -572,5 +592,11 @@ class CompleteRowsTest {
         fixture.stopSending("job");
 
         fixture.assertRows("cards", "card", firstRowMs);
+        KnownIssue.expectFailure(
+                "K43",
+                "first row time",
+                () -> assertThat(findFirstRowTime(fixture.readRows("cards")))
+                        .as("first row time")
+                        .isGreaterThanOrEqualTo(firstRowMs + 2_500));
     }
 }

@@ -240,6 +240,32 @@ class JobUpgradeTest {
                 .contains("depends on job job, which writes no row before");
     }
 
+    @ParameterizedTest(name = "coarseSizeMs={0}")
+    @ValueSource(longs = {2_000, DAY_MS})
+    void fineStageOfAContinuationDoesNotWaitForACoarseOne(long coarseSizeMs) throws Exception {
+        continueBackfill(
+                CARDS,
+                new JobSpec.Window(
+                        0,
+                        "card",
+                        List.of(coarseSizeMs),
+                        List.of("count_" + coarseSizeMs / 1_000 + "s"),
+                        coarseSizeMs / 2,
+                        JobSpec.Emit.EVERY_WINDOW,
+                        "coarse"));
+        int rowCount = fixture.readRows("cards").size();
+        fixture.startTraffic();
+        base.runForSeconds(5);
+
+        KnownIssue.expectFailureIf(
+                coarseSizeMs == DAY_MS,
+                "continuation-delay",
+                "rows of the fine stage",
+                () -> assertThat(fixture.readRows("cards"))
+                        .as("rows of the fine stage")
+                        .hasSizeGreaterThan(rowCount));
+    }
+
     @Test
     void jobBeforeItsStartHasNoDeadline() {
         fixture.submitJob(
@@ -266,10 +292,10 @@ class JobUpgradeTest {
                 .isSubsetOf(fixture.recountRows("card", EARLIEST));
     }
 
-    private void continueBackfill(JobSpec.Window window) {
+    private void continueBackfill(JobSpec.Window... windows) {
         IntStream.range(0, 10).forEach(card -> fixture.sendEvent(card, fixture.getTimeMs() - card));
         base.runForSeconds(1);
-        JobSpec job = createJob(null, window);
+        JobSpec job = createJob(null, windows);
         fixture.submitJob(job.replaceSource(job.source().replaceTiming(300, JobSpec.Mode.BACKFILL)));
         fixture.waitForJob("job", status -> status.state() == JobState.FINISHED);
         fixture.updateJob(job);

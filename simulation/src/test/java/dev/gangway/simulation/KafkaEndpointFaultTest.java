@@ -973,6 +973,40 @@ class KafkaEndpointFaultTest {
         assertThat(client.response).isEqualTo(new HeartbeatResponseData());
     }
 
+    /** librdkafka makes six attempts. With a session of 15 s, each waits for 5 s. */
+    @ParameterizedTest(name = "outageSeconds={0}")
+    @ValueSource(ints = {5, 40})
+    void commitOfALibrdkafkaMemberOutlastsAnOutageOfTheCoordinators(int outageSeconds) throws Exception {
+        Client client = new Client(findGroupNode(0), ClientKind.LIBRDKAFKA);
+        JoinGroupResponseData joined = joinGroup(client, createJoin().setSessionTimeoutMs(15_000));
+        cluster.getCoordinators().forEach(SimulatedHost::pauseProcess);
+        fixture.simulator.scheduleAction(
+                Duration.ofSeconds(outageSeconds),
+                () -> cluster.getCoordinators().forEach(SimulatedHost::resumeProcess));
+        List<Errors> errors = new ArrayList<>();
+        while (errors.size() < 6 && !errors.contains(Errors.NONE)) {
+            errors.add(sendCommit(client, createMemberCommit(joined, 100)));
+            client.callNode(
+                    new HeartbeatRequestData()
+                            .setGroupId(GROUP)
+                            .setMemberId(joined.memberId())
+                            .setGenerationId(joined.generationId()),
+                    HeartbeatResponseData.class);
+        }
+
+        assertThat(errors)
+                .isSubsetOf(
+                        Errors.NONE,
+                        Errors.COORDINATOR_NOT_AVAILABLE,
+                        Errors.COORDINATOR_LOAD_IN_PROGRESS,
+                        Errors.REQUEST_TIMED_OUT);
+        KnownIssue.expectFailureIf(
+                outageSeconds > 30,
+                "outage-commits",
+                "errors of the attempts",
+                () -> assertThat(errors).as("errors of the attempts").contains(Errors.NONE));
+    }
+
     private long measureCommitMs(OffsetCommitRequestData commit) {
         Client client = new Client(findGroupNode(0));
         long startMs = fixture.simulator.getCurrentTimeMs();

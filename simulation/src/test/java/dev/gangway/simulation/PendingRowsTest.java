@@ -12,8 +12,13 @@ import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.scenario.Experiments;
+import dev.gangway.testsupport.KnownIssue;
+import dev.gangway.verifier.recount.LogRecord;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -298,7 +303,7 @@ class PendingRowsTest {
     }
 
     @Test
-    void stageThatIsRemovedWhileItsBootstrapHasFailedGetsItsOtherRowsWhenAddedAgain() {
+    void stageThatIsRemovedWhileItsBootstrapHasFailedGetsItsOtherRowsWhenAddedAgain() throws Exception {
         failBootstrapOfCards();
         fixture.updateJob(createJob(MERCHANTS));
         base.runForSeconds(3);
@@ -307,6 +312,16 @@ class PendingRowsTest {
 
         fixture.assertRows("merchants", "merchant", EARLIEST);
         List<String> earlierRows = fixture.readRows("cards");
+        Map<Integer, Long> lastRowTimesByPartition = fixture.readRecords("cards").stream()
+                .collect(Collectors.toMap(LogRecord::partition, LogRecord::timestampMs, Math::max));
+        long endMs = Collections.max(lastRowTimesByPartition.values());
+        KnownIssue.expectFailure(
+                "failed-fill-removal",
+                "last rows",
+                () -> assertThat(lastRowTimesByPartition.values())
+                        .as("last rows")
+                        .hasSize(4)
+                        .allMatch(timeMs -> timeMs > endMs - 2_000));
 
         base.cluster.setMemoryLimit(64 << 20);
         base.cluster.removeSlowKeyGroup();

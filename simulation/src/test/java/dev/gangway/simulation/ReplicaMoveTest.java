@@ -11,6 +11,7 @@ import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -273,7 +274,7 @@ class ReplicaMoveTest {
     }
 
     @Test
-    void removalThatWouldReduceThreeReplicasIsRefused() {
+    void removalThatWouldReduceThreeReplicasIsRefused() throws Exception {
         LogWorkload log = new LogWorkload(2);
         AdminRequest.ChangeNode request =
                 new AdminRequest.ChangeNode("remove", log.getShard().leader());
@@ -286,6 +287,10 @@ class ReplicaMoveTest {
 
         assertThatCode(removal::join).hasMessageContaining("start a new log node first");
         log.assertAcknowledgedRecordsReadable();
+        KnownIssue.expectFailure(
+                "two-node-replacement",
+                "start a new log node first",
+                () -> assertThatCode(removal::join).doesNotThrowAnyException());
     }
 
     @Test

@@ -23,6 +23,7 @@ import dev.gangway.protocol.registry.WriterSchema;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.cluster.ConsensusGroup;
 import dev.gangway.simulation.cluster.SimulatedSchemaRegistry;
+import dev.gangway.testsupport.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -288,7 +289,7 @@ class SchemaRegistryTest {
     }
 
     @Test
-    void backlogOfDistinctMissingIdsNeedsNoCommitForEachBatch() {
+    void backlogOfDistinctMissingIdsNeedsNoCommitForEachBatch() throws Exception {
         submitJob();
         Runnable releaseAnswers = registry.delayAnswers();
         int idCount = 6_000;
@@ -302,6 +303,12 @@ class SchemaRegistryTest {
 
         assertThat(readField("job-unique", "id")).isEqualTo(sentIds);
         assertThat(fixture.readRows("job-exceptions")).hasSize(idCount).allMatch(row -> row.contains("does not exist"));
+        KnownIssue.expectFailure(
+                "missing-id-requests",
+                "registry requests",
+                () -> assertThat(registry.fetchedSubjects.size())
+                        .as("registry requests")
+                        .isLessThan(idCount));
     }
 
     /** Two large schemas leave 128 KiB of the limit of the definitions, so that few ids reach it. */
@@ -382,7 +389,7 @@ class SchemaRegistryTest {
 
     /** Until then, the job gets the same answers as for a wrong id, which must not stop it. */
     @Test
-    void idThatAppearsAfterFiveSecondsIsMissingForItsRecord() {
+    void idThatAppearsAfterFiveSecondsIsMissingForItsRecord() throws Exception {
         submitJob();
         int id = registry.addSchema(VERSION_1) + 1;
         sendEvent(id, VERSION_2);
@@ -394,6 +401,10 @@ class SchemaRegistryTest {
                 .singleElement()
                 .asString()
                 .contains("does not exist");
+        KnownIssue.expectFailure(
+                "K21",
+                "counted cards",
+                () -> assertThat(readField("cards", "card")).as("counted cards").isEqualTo(sentIds));
     }
 
     @Test

@@ -421,13 +421,19 @@ class ShardLossTest {
     }
 
     @Test
-    void twoRestartedReplicasWithCurrentDisksWaitForTheThird() {
+    void twoRestartedReplicasWithCurrentDisksWaitForTheThird() throws Exception {
         fixture.produceRecords(TOPIC, 1);
         fixture.runForSeconds(1);
 
         restartFromSnapshots(takeSnapshots().subList(0, 2));
 
         assertThat(fixture.getStatus().shards().get(0).waitsFor()).isEqualTo(Wait.REPLICAS);
+        KnownIssue.expectFailure(
+                "K33",
+                "wait of the shard",
+                () -> assertThat(fixture.getStatus().shards().get(0).waitsFor())
+                        .as("wait of the shard")
+                        .isEqualTo(Wait.NONE));
     }
 
     /** The two replicas and the coordinators have the same state as with current disks, so both cases must wait. */

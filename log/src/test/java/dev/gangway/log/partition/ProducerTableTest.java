@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.partition.ProducerTable.Verdict;
 import dev.gangway.log.storage.Envelope;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -89,6 +90,24 @@ class ProducerTableTest {
             assertThat(checkSequence(producerId, 0)).isEqualTo(Verdict.NEXT);
             addBatch(producerId++, 0, 0, laterMs);
         }
+    }
+
+    /** Producer 1 is idle for 11 minutes, while another appends every 10 s. */
+    @ParameterizedTest(name = "pairCount={0}")
+    @ValueSource(ints = {1_024, 1_025})
+    void retryOfAnIdleProducerIsADuplicate(int pairCount) throws Exception {
+        for (int producerId = 1; producerId < pairCount; producerId++) {
+            addBatch(producerId, 0, 0, 0);
+        }
+        for (int sequence = 0; sequence <= 66; sequence++) {
+            addBatch(pairCount, 0, sequence, 10_000L * sequence);
+        }
+
+        KnownIssue.expectFailureIf(
+                pairCount > 1_024,
+                "A8",
+                "but was: NEXT",
+                () -> assertThat(checkSequence(1, 0)).isEqualTo(Verdict.DUPLICATE));
     }
 
     @ParameterizedTest

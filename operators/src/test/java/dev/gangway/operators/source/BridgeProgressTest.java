@@ -79,7 +79,7 @@ class BridgeProgressTest {
         idleReader.readBatches(Unpooled.EMPTY_BUFFER, List.of(), NOW + OUTAGE_MS);
 
         KnownIssue.expectFailure(
-                "idle partition after an import",
+                "K36",
                 "idle watermark",
                 () -> assertThat(idleReader.getWatermark()).as("idle watermark").isGreaterThan(NOW));
     }

@@ -17,6 +17,7 @@ import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.protocol.registry.SchemaPrefix;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import dev.gangway.protocol.registry.WriterSchema;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -130,11 +131,13 @@ class DecodingRulesTest {
 
     /** The truncated bytes are also a complete datum of the schema without {@code note}, which must be accepted. */
     @Test
-    void rawDatumThatIsTruncatedBeforeAnOptionalFieldIsValid() {
+    void rawDatumThatIsTruncatedBeforeAnOptionalFieldIsValid() throws Exception {
         String schema = createSchema("Sale", FIELDS + ",{'name':'note','type':['null','string']}");
         List<String> classes = classifyValue(SourceJobs.createAppendTimeJob(schema), List.of(), new byte[] {2, 14});
 
         assertThat(classes).containsOnly("on_time");
+        KnownIssue.expectFailure(
+                "K21", "classes", () -> assertThat(classes).as("classes").containsOnly("malformed"));
     }
 
     @Test
@@ -188,7 +191,7 @@ class DecodingRulesTest {
 
     /** Confluent's serializers can put a GUID in the header {@code __value_schema_id}. The value then has no prefix. */
     @Test
-    void recordWithASchemaGuidInAHeaderIsMalformed() {
+    void recordWithASchemaGuidInAHeaderIsMalformed() throws Exception {
         JobSpec job = SourceJobs.createAppendTimeJob(createSchema("Sale", FIELDS))
                 .replaceRegistry(new SchemaRegistry("http://registry"));
         byte[] guid = new byte[17];
@@ -202,5 +205,9 @@ class DecodingRulesTest {
                 .readBatches(InputBatches.stampBatch(batch, 0, UPGRADE_MS), List.of(), UPGRADE_MS);
 
         assertThat(sink.getClasses()).containsExactly("malformed");
+        KnownIssue.expectFailure(
+                "K21",
+                "classes",
+                () -> assertThat(sink.getClasses()).as("classes").doesNotContain("malformed"));
     }
 }

@@ -27,7 +27,7 @@ class KnownLateRecordsTest extends PartitionDriver {
 
     /** Until it arrives, the log is the same as without the record, in which case its rows are due. */
     @Test
-    void recordOfAClientThatFirstUsesASilentHostAfterTheHoldIsReportedAsLate() {
+    void recordOfAClientThatFirstUsesASilentHostAfterTheHoldIsReportedAsLate() throws Exception {
         flags = 0;
         reportOngoingFaults(Fault.SILENT_NODE);
         advanceTime(120_000);
@@ -35,6 +35,7 @@ class KnownLateRecordsTest extends PartitionDriver {
         advanceTime(10_000);
         appendEvents(eventTimeMs);
         assertThat(lateCount).isOne();
+        expectLateRecord("K5");
     }
 
     @Test

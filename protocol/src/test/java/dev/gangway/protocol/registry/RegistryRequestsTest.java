@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
+import dev.gangway.testsupport.KnownIssue;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -66,6 +67,15 @@ class RegistryRequestsTest {
         assertThat(recordRequests()).containsExactly("GET /schemas/ids/1?subject=input-value");
         assertThat(List.of("http://registry/a?", "http://registry/a#", "http://registry/a%3F", "file:///a"))
                 .noneMatch(SchemaRegistry::isValidUrl);
+    }
+
+    /** The mock on loopback is no registry, and no credentials file lists it. */
+    @Test
+    void unlistedServerGetsNoRequest() throws Exception {
+        List<String> requests = recordRequests();
+
+        KnownIssue.expectFailure(
+                "A48", "requests", () -> assertThat(requests).as("requests").isEmpty());
     }
 
     @ParameterizedTest
