@@ -6,4 +6,4 @@
 
 **Tried.** Awaiting every broker for every topic. Results then stopped for good when an import without transactions was [cut off from an unrelated broker](bug-import-ignores-waiting-producers.md).
 
-**Test.** `TransactionCoordinatorsTest.brokerWithoutAReplicaIsAwaitedOnlyWithATransactionalProducer` asserts that there is no wait.
+**Test.** `TransactionCoordinatorsTest.brokerWithoutAReplicaIsAwaitedOnlyWithATransactionalProducer` has the expected failure.

@@ -12,3 +12,5 @@
 - **Open, import-idle-isr:** the same tester measured the wait without `DescribeConfigs`: 73 s and growing, against 3 s in 0.6.0.
 - **Not observable:** a producer's quota, and the transaction log without `Describe` on it.
 - **Tests:** `WaitingProducersTest`, `TransactionCoordinatorsTest`.
+
+**Open as import-unseen-waits.** An import cannot see that Kafka throttles producers. Without `Describe` on `__transaction_state` or `DescribeConfigs` on the source, it misses some other waits too. `TransactionCoordinatorsTest.coordinatorThatCannotReplicateItsLogIsAwaited` has an expected failure for the missing `Describe`, and `WaitingProducersTest` one for import-idle-isr.

@@ -14,7 +14,7 @@ leader cannot shrink it. The followers answer in the same round trip.
 **A successor from outside the ISR.** An unclean election, or one among the eligible leader replicas, leaves no member of the ISR that knows. `OutOfSyncReplicas` asks the other replicas too, and
 remembers their addresses, since the deposed leader's metadata lacks that of a broker that was down. It waits only for those that are connected, for at most 500 ms, and keeps a contradiction until the epoch changes.
 
-**Open.** If the import reaches no replica that knows of the election, it gets the same answers as while those replicas are down. Waiting for them would stop all results for as long as one broker is down.
-`DeposedLeaderTest.checkFailsIfAnUnreachableReplicaHasBecomeTheLeader` is the expected failure.
+**Open as import-deposed-leader.** If the import reaches no replica that knows of the election, it gets the same answers as while those replicas are down. Waiting for them would stop all results for as long as one broker is down.
+`DeposedLeaderTest.unreachableReplicaThatHasBecomeTheLeaderCountsAsDown` is the expected failure.
 
 **Tests.** `DeposedLeaderTest.probeFailsOnceAFollowerKnowsALaterEpoch` and `progressWaitsWhileAReplicaOutsideTheIsrFencesTheLeader`.

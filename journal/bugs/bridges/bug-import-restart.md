@@ -7,3 +7,5 @@
 - **Cost:** such a start waits 75 s, however long the replica has been silent.
 - **Open:** a broker that answers or refuses connections again by the first probe looks like one that was never silent. A stored hold would cover only a fault that the earlier process saw. A longer wait at every start would cover all, but delay results after each restart. Neither was tried.
 - **Tests:** `SourceMonitorTest.restartedMonitorWaitsForASilentFormerLeader`. `RetryHoldsTest.restartedImportWaitsForASilentLeadersProducers` is the expected failure.
+
+**Open as import-restart.** If an import restarts within a minute after a Kafka leader fell silent, and that broker answers or refuses connections by then, it waits only `--retry-timeout`. Records that producers resend later are late.

@@ -1,6 +1,6 @@
 # A restarted log node with a wrong clock stamped append times 72 ms ahead
 
-Seed 1007279 failed in the lead's run of random seeds: an append time followed its acknowledgement. A node had restarted with its clock 1 h ahead,
+Seed 1007279 failed in a run of random seeds: an append time followed its acknowledgement. A node had restarted with its clock 1 h ahead,
 while one peer was paused and the other down.
 
 **Cause.** `LogClock` aligned the steady clock once, to the first report plus half of its round trip. The pause had made that 158 ms, nearly all of it before

@@ -40,3 +40,5 @@ the manual promises not to do.
 
 The open case needs every replica's disk to lose synced data at once. It is a [documented limit](../../../docs/log.md#damage-and-loss), for which `ShardLossTest.lossOfEntriesThatNoNodeHasRecordedIsATornWrite` is an expected failure.
 Since 0.6.0 [workers also report](../../decisions/successors.md#what-lost-nothing-means) the positions that they have seen.
+
+**Open as F11.** If every copy of a shard's newest entries is destroyed with every record of their position, the log reuses their offsets unnoticed. That is the last 5 ms; 100 ms if the leader's whole disk goes back, or 1 s if the coordinator fails too.

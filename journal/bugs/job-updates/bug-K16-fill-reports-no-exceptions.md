@@ -1,4 +1,4 @@
-# K16: an added stage reported no missing_key or invalid_value during its fill (the rest is specified)
+# K16: an added stage reported no missing_key or invalid_value during its fill (partly open)
 
 A review of the features found it. The stage skipped such events, so its counts were right, but the exceptions topic lacked their rows until the fill had
 caught up. Those rows therefore depended on the fill's speed.
@@ -15,3 +15,5 @@ period would follow later ones, below a `committed_watermark` that readers of th
 `CompleteRowsTest.stageThatIsAddedAgainReportsMissingKeysOfItsAbsence` is an expected failure.
 
 **Specified in 0.6.0** in docs/job-changes.md. `CompleteRowsTest.stageThatIsAddedAgainReportsMissingKeysOnlyFromItsSwitch` replaces the expected failure.
+
+**Open as K16.** In 0.7.0 that test ends with the expected failure again.

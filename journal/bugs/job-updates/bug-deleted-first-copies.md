@@ -1,4 +1,4 @@
-# A reader that starts amid recurring ids cannot know the deleted copies (specified)
+# A reader that starts amid recurring ids cannot know the deleted copies (open)
 
 It is what remains of [F45](bug-F45-ambiguous-read-back.md). The reader's `Coverage` line says that its rows may differ.
 
@@ -11,3 +11,5 @@ Renewing an id with each copy would end the dependence, but changes the rows of 
 `CompleteRowsTest.jobThatStartsAmidRecurringIdsPicksTheSameCopiesAfterTheirDeletion` is an expected failure.
 
 **Specified in 0.6.0** in docs/semantics.md. `CompleteRowsTest.jobThatStartsAmidRecurringIdsReportsTheirDeletedCopiesAndDeduplicatesTheOthers` replaces the expected failure.
+
+**Open as deleted-first-copies.** In 0.7.0 the expected failure is back beside that test, since a place in the manual is no fix.

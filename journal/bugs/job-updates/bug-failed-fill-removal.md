@@ -1,4 +1,4 @@
-# Removing a stage whose fill has failed (the rest is specified)
+# Removing a stage whose fill has failed (partly open)
 
 **The update never ended.** The test for the open part found it: the job began about 100 attempts, and the switch stayed deferred. Each fence restarted the failed fill,
 the switch waited for it, and its next failure caused another fence. A failed fill with a removed stage is now not restarted (`SwitchSupervisor.superviseFill`).
@@ -19,3 +19,5 @@ computed theirs would.
 **Test.** `PendingRowsTest.stageThatIsRemovedWhileItsFillHasFailedEndsAtOneWatermark` requires that the update ends. Its last check is an expected failure.
 
 **Specified in 0.6.0** in docs/job-changes.md. The test is now `stageThatIsRemovedWhileItsFillHasFailedGetsItsOtherRowsWhenAddedAgain`, and has no expected failure.
+
+**Open as failed-fill-removal.** In 0.7.0 that test, now `stageThatIsRemovedWhileItsBootstrapHasFailedGetsItsOtherRowsWhenAddedAgain`, has the expected failure again.

@@ -12,3 +12,6 @@ Dropping the offsets of the least recent producer instead was rejected: with all
 **Cost.** Each segment starts with the table, now up to 14 MB instead of 6.7. A shard admits 100,000 new producers in 10 minutes. The log's format is version 5.
 
 **Tests.** `ProducerTableTest.recognizesRetriesOf600ProducersIn200Partitions` and `fullTableRefusesNewProducersUntilAnotherCannotRetry`.
+
+**Open as A8.** A shard with over 1,024 (producer, partition) pairs forgets a producer that has been idle for 10 minutes, and any shard does so after 7 days. A retry of its first batch in a partition is then appended again, and that of a later batch is not recognized either.
+Default clients give up a batch after 2 or 5 minutes, so this needs a longer delivery timeout. `deduplicate` drops the copy. `ProducerTableTest.retryOfAnIdleProducerIsADuplicate` is the expected failure.

@@ -24,3 +24,5 @@ A lost connection to a log node causes the same resends.
 **Limit.** After its last attempt, the client reports the error and does not resend the commit, as with Kafka.
 
 **Tests.** In `KafkaEndpointFaultTest`: `resentCommitOfLibrdkafkaDoesNotReplaceANewerOne`, `librdkafkaMemberLowersItsOffsetRightAfterItHasJoined` and `commitOfALibrdkafkaMemberWaitsForAThirdOfItsSession`.
+
+**Open as outage-commits.** A librdkafka consumer gives up a commit after about 90 s without a coordinator. If it rebalances or closes meanwhile, the next owner repeats records. `KafkaEndpointFaultTest.commitOfALibrdkafkaMemberOutlastsAnOutageOfTheCoordinators` is the expected failure, with a shorter session.

@@ -31,3 +31,5 @@ So does a producer that ends before it has caught up, unless the log stores its 
 **Still late:** the backlog of a client that closes a connection while it is behind, as two did in the second run; and the records of one that has sent fewer than eight to the partition, as in the fourth.
 
 **Tests.** In `FaultHoldTest`: `producerThatFallsBehindAtAColdStartMayHaveLongGaps`, `producerThatEndsBehindAtAColdStartHoldsInProportionToItsDelay` and `producerThatHasCaughtUpAfterAColdStartHasTheUsualTimeout`.
+
+**Open as S7.** A cold start at 2M events/s delays rows by 1 to 10 s, for up to 45 s on starved hosts. A starved producer that reconnects meanwhile has late records.

@@ -13,3 +13,5 @@ Treating every restart as a silence was rejected: each upgrade and each kill of 
 **Not covered.** A kernel before 5.14 has no cookie. And if all log processes are killed in the same namespaces while the network drops their resets, the nodes see what they see after a plain kill.
 
 **Tests.** `FaultEventsTest.restartOfAllNodesInNewNetworkNamespacesIsASilence`, and `killOfAllNodesLongAfterANewNetworkNamespaceIsNoSilence` for the other side.
+
+**Open as K4.** `FaultEventsTest.killOfAllNodesWhileTheNetworkDropsTheirResetsHoldsLikeAPlainKill` is the expected failure for the dropped resets.

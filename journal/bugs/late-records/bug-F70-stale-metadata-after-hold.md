@@ -16,3 +16,5 @@ The period first ended at 40 s, which missed a producer that resumed later in th
 **Not covered.** A producer that sends nothing in that period, one that is not idempotent and first uses the host later, and one that bootstraps from it: see [the classes of late records](../../decisions/late-record-classes.md).
 
 **Test.** `FaultEventsTest.silenceRequestsOneMetadataRefreshFromEachIdempotentProducer`.
+
+**Open as K5 and F70.** `KnownLateRecordsTest.recordOfAClientThatFirstUsesASilentHostAfterTheHoldIsReportedAsLate` is the expected failure, and `tools/fault-matrix/run` measures it with real clients.

@@ -33,3 +33,5 @@ It breaks the latency of 250 ms at all times, and leaves most late records of sl
 The first batches in other partitions do show the delay. Using them needs either a log that parses event times, or a watermark that depends on other partitions and so on how far their readers are.
 
 **Test.** `SteadyProducerTest.slowdownOfAContinuousProducerMakesNothingLate` is an expected failure.
+
+**Open as F71, K7, K10.** Records are late if a steady producer with gaps of over 50 ms in single partitions slows down, or pauses often and sends under 250 batches per second to a shard. So they are if half of a backlog's event times are current. `KnownLateRecordsTest` has the expected failure of K10.

@@ -24,3 +24,5 @@ so one live node suffices to move it: see [the redirect](../../decisions/redirec
 **Not tried.** A rebooted host could provoke a reset by connecting from its own port to each former client. That needs every client's address on disk, fails behind NAT, and does nothing for a host that stays down.
 
 **What users can do.** [Tuned clients](../../../docs/kafka-clients.md#short-stalls) allow a short `failover_timeout`.
+
+**Open as F78.** Results wait 75 s instead of at most 60 s after a power loss of all log hosts, unless all producers are Java's and busy; even then, hosts that boot seconds apart cost 65 to 71 s. So they do for a silent one if [nothing shows](../../../docs/kafka-clients.md#a-silent-log-node) that the producers have left it, as when Java producers are sporadic, start or close meanwhile, or a librdkafka producer without idempotence has just started. A log node that is killed while it or its peers are cut off can count as silent. The host of a drained or removed log node [counts too](bug-removed-host-shutdown.md) if it goes down within 5 minutes. `ProducerFailoverTest` has the expected failures.

@@ -12,3 +12,5 @@ The first fix assumed that reconnect backoffs double, and ended the hold too ear
 **Tests.** `RefusalHoldsTest`, `WireProtocolTest.reportsTheCloseOfAStalledConsumerOnlyIfItHasProduced`, and `NettyRuntimeTest` for incomplete frames.
 
 **Not reported:** a frame above 16 MiB, which no retry delivers; and the closes of a node without a topology, which knows no topic. The `reconnect` or `leader_change` hold of its restart covers its producers.
+
+**Open as excess-connections.** While idle connections keep accumulating beyond a log node's limit, the results of all jobs trail by up to 77 s. `RefusalHoldsTest.clientThatKeepsReconnectingDelaysTheWatermarkWithoutStoppingIt` ends with the expected failure, against the promised 60 s.

@@ -30,3 +30,5 @@ A client that may send and does not looks like one that has nothing to send. The
 The records of `sparse-30k` had [another cause](bug-K7-frequent-producer-pauses.md).
 
 **Not traced.** K12's soak and bridge runs were not repeated.
+
+**Open as K6 to K8, K12.** At `max_out_of_orderness: 50ms`, Java producers have late records that no fault explains, mostly on busy hosts and after a cold start. Nearly all traced ones left a slow client late.

@@ -23,3 +23,5 @@ The P99 of `java-keyless none --rate 1000 --producers 4` rose from 76 and 75 ms 
 **Open.** A longer wait would break the latency promise. A slow producer, or one that moves to a quiet shard after its pause, is not covered either. `tools/known-issues/run fleet-restart` is the expected failure.
 
 **Tests.** `ReadClockTest.backlogOfAFrequentProducerStoresTheStartOfItsShortPause` and `fetchWaitsBrieflyForAFrequentProducerThatHasLeft`.
+
+**Open as fleet-restart.** At `max_out_of_orderness: 50ms`, a sticky producer has late records if it pauses for over 100 ms, or if its shard had no busy producer before the pause. Of five runs with 300 producers through three faults, three were exact. Two that shared their cores with a build had 1 and 109 late records of 2.9M. `ReadClockTest.backlogOfAFrequentProducerStoresTheStartOfItsShortPause` has an expected failure for a pause of 150 ms.

@@ -7,3 +7,5 @@
 **Open** for drains, exclusions and returns to the preferred leader. Moves for speed [are not made](../../decisions/move-costs.md#late-records) for a job with such a margin and irregular producers, unless those have been idle for so long that the log has forgotten them.
 
 **Test.** `ForwardingTest.readClockWaitsForAPauseOfThePreviousLeader` has the expected failure, and `NoisyLogHostTest` the planner's rule.
+
+`FastLeaderTest.moveWithAStallWaitsUntilTheSlowLeaderHasCostAsMuch` has an expected failure for the shard that stays. Its job had been given 500 ms of disorder instead of 50 when the rule was added, which hid that cost.

@@ -29,3 +29,5 @@ and two outages of 2 s followed the restore. Removing it needs shared connection
 
 **Tests.** `MutationQueuesTest`, `ManyTopicsTest` and `ShardSupervisionTest.firstElectionsOfSuccessiveTopicsAreNoOutage`. The loops have no test of their own.
 `tools/known-issues/run many-topics` is the expected failure. On two cores, a log node took 33% of a core and 1,533 descriptors with 300 topics, and 7% and 84 with one; restarts took 46 and 14 s. The limit is 15%.
+
+**Open as many-topics.** 1,000 idle topics take a third of a core on each log node, and half of one on the active coordinator. With all nodes on two busy cores, a failover then took 3.6 s, and a restart 93 s.

@@ -46,3 +46,5 @@ Counting by source address and `client.id` would separate the runs only for prod
 The exact rule is to delete both counts. Every topic with a default librdkafka producer would then stall for over 60 s instead of 7, against the brief's promise. Corrections repair the late records, and `enable.idempotence=true` avoids them.
 
 **Open.** `ProducerFailoverTest.producerThatStartsToUseTheMovedPartitionsIsNotCountedForAQuietOneWithoutAnId` is the second run, as an expected failure.
+
+That case is the known issue anonymous-producers.

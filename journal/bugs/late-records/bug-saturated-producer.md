@@ -29,3 +29,7 @@ So the leader also stores [`delay` events](bug-leader-change-drops-read-clock.md
 **Open.** Of those 300, 279 were from the first 4 s, and had waited up to 4.1 s. The other 21 were not traced. A hold cannot begin before its event, so it misses a wait that grows suddenly. It also ends after `retry_timeout`.
 
 **Tests.** `ReadClockTest.batchThatWaitedBehindOtherPartitionsStoresATimeOfItsCreation`, and the five after it. `tools/known-issues/run saturated-producer` has the open part, and `ReadClockTest.saturatedProducerHoldsTheReadClockOnlyForAsLongAsItsBatchesWait` is the expected failure for the cost.
+
+**Open as saturated-producer.** An idempotent librdkafka producer sends five partitions' batches per commit. Records are late if a partition's wait suddenly grows beyond 1 s, as at a cold start with 200 partitions per log node, or exceeds `retry_timeout`, or if its timestamps gain as fast as its queue.
+
+**Open as saturated-producer-wait.** While an idempotent librdkafka producer stays at its limit of five requests, its topics' results wait for up to `retry_timeout`. With syncs of over 3 ms, the median latency exceeds 0.3 s.

@@ -15,3 +15,5 @@ Metadata requests were rejected as evidence: consumers and steady producers send
 a kill would then stall results for 3 s instead of 0.3 s, and a silent host for 75 s instead of 1 s, which breaks the promise of 60 s.
 
 **Tests.** `ProducerMonitorTest.producersThatStartAfterTheOthersAreIrregular` and `FaultEventsTest.producerThatGetsItsIdJustBeforeAFailoverIsIrregular`. `KnownLateRecordsTest` has the open part.
+
+**Open as short-lived-producers.** If a topic has had only steady producers, and none has started for 10 to 60 s, the first records of one that starts during a fault of the log are late, unless a live node gave it a producer id just before the failover.

@@ -62,3 +62,5 @@ All 50 left their client late: they reached the log's socket 155 to 383 ms after
 In a run against release 0.5.0, 130 were unexplained. The load's own record of pauses and waits for a core covers 79 to 100% of the time from each event to its append, and the rest is under the limit for all of them.
 `verify` counts a stall only if it began before the record would have left, so a client that runs briefly between many stalls stays unexplained. That rule is unchanged, since a wider one would also excuse a log that stalls at the same time.
 The data of the earlier runs with 6 to 82 such records is gone, so the same cause is likely there, but not shown.
+
+**Open as starved-producer.** A steady producer that lacks CPU loses its hold if it falls over `producer_timeout` behind, or drops a connection on which it was still sending because it read the responses too late. Its records are then late until it is steady again.

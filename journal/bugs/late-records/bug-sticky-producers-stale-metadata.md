@@ -11,3 +11,5 @@ The return of the leadership, about 20 s after the pause, starts another such pe
 **A limit (stale-metadata).** The refresh misses producers that are idle or not idempotent. Their refusals still hold, since their records would otherwise be late. A [redirect](../../decisions/redirect.md) cannot help: the former leader is alive, and an idle client reads no response.
 
 **Tests.** `FaultEventsTest.refusalLongAfterALeaderChangeRequestsOneMetadataRefresh`, and `refusalOfAnIdleProducerWithStaleMetadataIsReported`.
+
+The second of these ends with the expected failure of stale-metadata.

@@ -1,4 +1,4 @@
-# Default-sized batches in many partitions stop a job and halt log nodes
+# G32: default-sized batches in many partitions stop a job and halt log nodes
 
 **Status.** Fixed.
 

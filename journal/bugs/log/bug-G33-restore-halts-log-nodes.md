@@ -1,4 +1,4 @@
-# The restart of one worker halts the log nodes
+# G33: the restart of one worker halts the log nodes
 
 **Status.** Fixed.
 

@@ -1,4 +1,4 @@
-# A paused log node halts both healthy ones when it resumes
+# G34: a paused log node halts both healthy ones when it resumes
 
 **Status.** Fixed.
 

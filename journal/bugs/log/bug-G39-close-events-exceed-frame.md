@@ -1,4 +1,4 @@
-# Producers that close together stop a job
+# G39: producers that close together stop a job
 
 **Status.** Fixed.
 

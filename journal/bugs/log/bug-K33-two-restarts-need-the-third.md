@@ -12,3 +12,5 @@ One old disk suffices too, if the other replica had lagged. The same argument ho
 A marker of a clean shutdown does not help, since an old copy of the directory has one too.
 
 **Tests.** `ShardLossTest.twoRestartedReplicasWithCurrentDisksWaitForTheThird` is the first run. `twoRestartedReplicasWithOldDisksWaitForTheRecordsOfTheThird` is the second.
+
+**Open.** The first of these tests ends with the expected failure.

@@ -11,7 +11,7 @@ Two voters have no majority without their leader, so `ShardLeaderSupervisor` als
 **Cost.** In a cluster with two log nodes, `node remove` without a replacement now succeeds, and leaves one copy.
 
 **Rejected.** Returning from three replicas to two. The metadata does not tell two log nodes and their replacement from a cluster of three, which would lose its fault tolerance.
-So with two log nodes, the removal comes first. The other order is the known issue two-node-replacement, with the expected failure `ReplicaMoveTest.oneOfTwoLogNodesIsReplaced`.
+So with two log nodes, the removal comes first. The other order is the known issue two-node-replacement, with the expected failure `ReplicaMoveTest.removalThatWouldReduceThreeReplicasIsRefused`.
 
 **Why it stays open.** "Two nodes, a third joins, `node remove`" is also the history of a cluster of three whose last node started late, and whose removal must be refused. No rule on that history can answer both.
 It takes new input from the operator, such as a replica count or an option, which is a feature. The refusal changes nothing, and `docs/operations.md` has the order that works.

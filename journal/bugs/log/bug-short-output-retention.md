@@ -11,3 +11,5 @@
 **What remains.** The leader decides by its own heap, so a follower with a smaller one can still fill it.
 
 **Test.** `IndexMemoryTest.outputWithAShortRetentionLeavesSpaceForTheSummariesOfItsShard`.
+
+**Open as short-output-retention.** While a log node's heap for summaries is scarce, expired records stay in its files for up to an hour longer. A follower with less heap than its leader can still fill it. That test has an expected failure for followers with less heap.

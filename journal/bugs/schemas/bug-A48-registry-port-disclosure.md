@@ -10,3 +10,5 @@ Every other failure has one message, 6 s after the request began. K37 had reject
 **What stays open.** The requests are still sent, and a submitter can find registries. Eight silent ports at once occupy the client's threads, which delays other requests measurably.
 
 **Test.** `RegistryRequestsTest.coordinatorDisclosesAFailureOnlyOfARegistryOrAListedUrl`, against mocks on loopback.
+
+`RegistryRequestsTest.unlistedServerGetsNoRequest` is the expected failure, also against a mock on loopback.

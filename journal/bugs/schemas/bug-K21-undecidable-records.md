@@ -1,6 +1,6 @@
 # K21: three records that cannot be classified better
 
-**Status.** [Specified behaviour](../../../docs/schema-registry.md); the expected failures are now ordinary tests.
+**Status.** Open, and [in the manual](../../../docs/schema-registry.md).
 
 It was known from reading the code.
 
@@ -11,5 +11,5 @@ It was known from reading the code.
 - **A schema GUID in a header is `malformed`.** That is a format which Gangway does not support, as the manual says, and each such record is reported. Supporting it is possible, and was not attempted:
   the stored schemas, the workers' requests, `topic consume` and `verify` all identify a schema by its integer id.
 
-Expected failures: `DecodingRulesTest.rawDatumThatIsTruncatedBeforeAnOptionalFieldIsMalformed`, `SchemaRegistryTest.idThatAppearsAfterFiveSecondsIsNotMissing` and
-`DecodingRulesTest.recordWithASchemaGuidInAHeaderIsRead`.
+Expected failures: `DecodingRulesTest.rawDatumThatIsTruncatedBeforeAnOptionalFieldIsValid`, `SchemaRegistryTest.idThatAppearsAfterFiveSecondsIsMissingForItsRecord` and
+`DecodingRulesTest.recordWithASchemaGuidInAHeaderIsMalformed`.

@@ -8,3 +8,5 @@
 - **Fix:** a source also requests the ids of the later batches that it has fetched, up to 4,096. The coordinator sends at most 64 requests of a job at once, and commits denials together. In one run of the reproduction, the next valid record waited 3.8 s.
 - **Test:** `SchemaRegistryTest.backlogOfDistinctMissingIdsNeedsNoCommitForEachBatch`.
 - **Open (missing-id-limit):** each id still has a stored entry, so the 16 MiB of job definitions can fill, and sooner than at the former rate. Two remedies were rejected without an implementation. Evicting entries early lets a replay give a record another class. One denial time for all ids without an entry makes valid records `malformed` if a stage later reads input from before the job's start.
+
+**Open as missing-id-requests.** Each distinct missing schema id costs two registry requests, so results wait if such ids arrive faster than the registry answers. A backfill waits at about 200,000 of them. The test above ends with an expected failure for the requests.
