@@ -17,7 +17,7 @@ All replicas start a segment at the same entry, so no majority hides its cost. A
 | a recycled file | 5: three directories for the move, the file, its directory again | 2: the move's syncs together, then the file |
 
 **Built and removed:** `7ae18099` also moved a spare file during the previous segment's last write. With simulated syncs of 44 ms, that lowered the worst append from 133 to 118 ms. With the [flush gate](slow-syncs.md) it was 133 again, and its test failed.
-It also let a crash leave a segment after one that was not synced, a state that 0.6.0 never wrote. So it was removed with that test.
+It also let a crash leave a segment after one that was not synced, a state that 0.6.0 never wrote. So it was removed. That test is [an expected failure](../bugs/log/bug-segment-start-delay.md).
 
 A write still ends at a segment boundary, since the loader relies on the previous segment being synced. So on a disk whose syncs outlast the flush interval, the group after a boundary waits for three syncs instead of two.
 

@@ -45,7 +45,7 @@ In each case the other run needs its row on time and without the event, and this
 
 ## Tests and remedies
 
-`KnownLateRecordsTest` has expected failures for a delayed record and a backlog with current event times, and `SteadyProducerTest` the slowdown's. K4 and K5 are stated limits with ordinary tests; [the redirect](redirect.md) has narrowed K5.
+`KnownLateRecordsTest` has expected failures for a delayed record and a backlog with current event times, and `SteadyProducerTest` the slowdown's. K4 and K5 have expected failures too; [the redirect](redirect.md) has narrowed K5.
 
 A larger `max_out_of_orderness` covers a delay up to that size, and delays every row by as much. A job without `event_time` has no late records, but counts each event at its append time: a backlog then counts as a burst.
 

@@ -8,4 +8,4 @@
 
 **Test.** `ForwardingTest.readClockWaitsForAPauseOfThePreviousLeader` has the expected failure, and `NoisyLogHostTest` the planner's rule.
 
-`FastLeaderTest.moveWithAStallWaitsUntilTheSlowLeaderHasCostAsMuch` has an expected failure for the shard that stays. Its job had been given 500 ms of disorder instead of 50 when the rule was added, which hid that cost.
+`FastLeaderTest.inputShardWithAStallLeavesASlowLeaderAtASmallDisorder` is the expected failure for the shard that stays. The job of that class had been given 500 ms of disorder instead of 50 when the rule was added, which hid that cost.

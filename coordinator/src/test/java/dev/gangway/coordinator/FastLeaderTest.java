@@ -18,7 +18,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each of three log nodes leads one shard of each kind. No delay here is sustained, so none excludes a node. */
 class FastLeaderTest {
@@ -95,11 +94,9 @@ class FastLeaderTest {
         assertThat(listLeaderEpochs()).isEqualTo(epochs);
     }
 
-    /** With 50 ms of disorder the input shard stays, since a pause of its former leader would make records late. */
-    @ParameterizedTest(name = "disorderMs={0}")
-    @ValueSource(longs = {50, 500})
-    void moveWithAStallWaitsUntilTheSlowLeaderHasCostAsMuch(long disorderMs) throws Exception {
-        cluster = createCluster(disorderMs);
+    @Test
+    void moveWithAStallWaitsUntilTheSlowLeaderHasCostAsMuch() {
+        cluster = createCluster(500);
         setHandoverCost(TopicKind.INPUT, HandoverCost.RETRY_TIMEOUT);
         setHandoverCost(TopicKind.OUTPUT, HandoverCost.BACKOFF);
         cluster.throttleHost("log-1", 120, 900);
@@ -109,11 +106,22 @@ class FastLeaderTest {
         cluster.waitUntil(() -> countLeaders("log-1") == 1, 30);
         cluster.runForMs(160_000);
         assertThat(countLeaders("log-1")).isEqualTo(1);
-        KnownIssue.expectFailureIf(
-                disorderMs < 400,
+        cluster.waitUntil(() -> countLeaders("log-1") == 0, 120);
+    }
+
+    /** The output shard has the same cost, and moves. With 50 ms of disorder, a pause of the input's former leader would make records late. */
+    @Test
+    void inputShardWithAStallLeavesASlowLeaderAtASmallDisorder() throws Exception {
+        setHandoverCost(TopicKind.INPUT, HandoverCost.BACKOFF);
+        setHandoverCost(TopicKind.OUTPUT, HandoverCost.BACKOFF);
+        cluster.throttleHost("log-1", 120, 900);
+        cluster.waitUntil(() -> countLeaders("log-1") <= 1, 90);
+        cluster.runForMs(10_000);
+
+        KnownIssue.expectFailure(
                 "former-leader-pause-late",
-                "timeout",
-                () -> cluster.waitUntil(() -> countLeaders("log-1") == 0, 120));
+                "led shards",
+                () -> assertThat(countLeaders("log-1")).as("led shards").isZero());
     }
 
     @Test
