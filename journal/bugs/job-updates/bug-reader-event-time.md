@@ -1,4 +1,4 @@
-# A reader with an earlier event time than its writer finds every event late (closed)
+# A reader with an earlier event time than its writer finds every event late (open for stored readers)
 
 **Found by** a model tester, from reading. In the simulator, 43 of 43 events were 20 ms late in a reader with `max_out_of_orderness: 300ms`, whose writer had no `event_time`.
 
@@ -14,3 +14,5 @@
 A stored reader keeps its delay, since a replay must repeat its classes, and its late records get corrections. Ending it was rejected: its successor would be refused, or be the same job.
 An update of its `max_out_of_orderness` is refused instead of ignored. `ChainedJobsTest.onlyABackfillMayReadByAnotherEventTime` and
 `storedReaderWithAnotherEventTimeKeepsItsDelayAndRefusesAnother` replace both tests above.
+
+**Open as reader-event-time.** A reader that was stored before 0.5.0 has no delay, so its events are late within `max_out_of_orderness`. The second of these tests has that case as an expected failure.

@@ -14,11 +14,14 @@ import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job reads the output of another one. */
 class ChainedJobsTest {
@@ -86,8 +89,9 @@ class ChainedJobsTest {
         assertThatThrownBy(() -> fixture.updateJob(reader)).hasMessageContaining("writer has no event_time");
     }
 
-    @Test
-    void storedReaderWithAnotherEventTimeKeepsItsDelayAndRefusesAnother() {
+    @ParameterizedTest(name = "inputDelayMs={0}")
+    @ValueSource(ints = {300, 0})
+    void storedReaderWithAnotherEventTimeKeepsItsDelayAndRefusesAnother(int inputDelayMs) throws Exception {
         submitWriterWithoutEventTime();
         fixture.submitJob(createReader("writer-unique", null, "merchant"));
         JobSpec reader = createReader("writer-unique", "time", "merchant");
@@ -96,7 +100,7 @@ class ChainedJobsTest {
             JobSpec spec = old.spec()
                     .replaceSource(reader.source())
                     .replaceDecoding(decoding.replaceRules(
-                            new DecodingRules(Watermarks.MIN, Watermarks.MIN, Watermarks.MIN, 300, null)));
+                            new DecodingRules(Watermarks.MIN, Watermarks.MIN, Watermarks.MIN, inputDelayMs, null)));
             return old.replaceStages(spec, stage -> stage);
         });
         base.runForSeconds(3);
@@ -106,7 +110,11 @@ class ChainedJobsTest {
         base.runForSeconds(1);
         fixture.stopSending("reader");
 
-        fixture.assertRows("chained", "merchant", EARLIEST);
+        // A reader of a release before 0.5.0 has no delay.
+        KnownIssue.expectFailureIf(inputDelayMs == 0, "reader-event-time", "late", () -> {
+            assertThat(fixture.readRows("reader-exceptions")).isEmpty();
+            fixture.assertRows("chained", "merchant", EARLIEST);
+        });
         assertThatThrownBy(() ->
                         fixture.updateJob(reader.replaceSource(reader.source().replaceTiming(900, JobSpec.Mode.LIVE))))
                 .hasMessageContaining("writer has no event_time");
