@@ -24,4 +24,4 @@ While reading from a connection is paused, its close may wait behind unread requ
 
 **Tests.** `KafkaEndpointFaultTest.abandonedDeletionSparesTheRecreatedTopic`, `TopicCommandsTest.refusesChangeThatWasSentBeforeAnotherNodeOrTheApiChangedItsSubject`.
 
-**Open as F1.** An abandoned topic deletion, group deletion or offset reset still takes effect after a later change if a proxy hides its client's close for over 750 ms, or without Linux's epoll. That can delete a recreated topic. The Java client's topic and group deletions are safe, and so are deletions by topic id; see [delayed requests](../../../docs/kafka-clients.md#delayed-requests). Behind a proxy, an HTTP command without a version in `If-Match` can take effect late too. `KafkaEndpointFaultTest` has expected failures for the Kafka requests. The HTTP command has none.
+**Open as F1.** An abandoned topic deletion, group deletion or offset reset still takes effect after a later change if a proxy hides its client's close for over 750 ms, or without Linux's epoll. That can delete a recreated topic. The Java client's topic and group deletions are safe, and so are deletions by topic id; see [delayed requests](../../../docs/kafka-clients.md#delayed-requests). Behind a proxy, an HTTP command without a version in `If-Match` can take effect late too. `KafkaEndpointFaultTest` has expected failures for the Kafka requests. `AdminHttpServerTest.ignoresCommandThatAProxyDeliversAfterALaterOne` has the HTTP command.

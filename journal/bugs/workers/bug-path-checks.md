@@ -6,4 +6,4 @@
 
 **Cause.** A job that has no other slots is placed on the excluded worker again. The [checks of a path](../../decisions/broken-paths.md) need cluster version 8, and send only handshakes.
 
-**Test.** Expected failures in `CutOffWorkerTest.jobDoesNotRestartOnceItsCutOffWorkerIsExcluded` and `drainDoesNotWaitForAWorkerThatReachesNoLogNode`. The restarts for large packets have none.
+**Test.** Expected failures in `CutOffWorkerTest.jobDoesNotRestartOnceItsCutOffWorkerIsExcluded` and `drainDoesNotWaitForAWorkerThatReachesNoLogNode`. `HostFailureTest.linkThatPassesOnlyHandshakesExcludesOneOfItsHostsAtItsSecondStall` has the restarts for large packets.

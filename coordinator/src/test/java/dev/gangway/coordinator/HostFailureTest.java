@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.coordinator.fixtures.SimulatedCluster;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -61,7 +62,7 @@ class HostFailureTest {
     }
 
     @Test
-    void linkThatPassesOnlyHandshakesExcludesOneOfItsHostsAtItsSecondStall() {
+    void linkThatPassesOnlyHandshakesExcludesOneOfItsHostsAtItsSecondStall() throws Exception {
         startJob();
         cluster.behavior.brokenLinkPassesHandshakes = true;
         cluster.behavior.brokenLink = List.of("worker-1", "worker-5");
@@ -69,6 +70,10 @@ class HostFailureTest {
                 cluster.waitUntilRunning("job", status -> !status.workers().contains("worker-1"), 8);
         assertThat(job.attempt()).isEqualTo(3);
         assertThat(job.workers()).doesNotContainAnyElementsOf(FIRST_HOST_IDS);
+        KnownIssue.expectFailure(
+                "path-checks",
+                "attempt after one restart",
+                () -> assertThat(job.attempt()).as("attempt after one restart").isEqualTo(2));
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.runtime.netty.Transport;
+import dev.gangway.testsupport.KnownIssue;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -163,6 +164,25 @@ class AdminHttpServerTest {
         assertThat(coordinator.calls)
                 .extracting(call -> ((AdminRequest.ChangeJob) call.argument()).name())
                 .containsExactly("job", "job");
+    }
+
+    /** The open socket stands for a proxy, which delivers the body after its client has left and sent another command. */
+    @Test
+    void ignoresCommandThatAProxyDeliversAfterALaterOne() throws Exception {
+        String head =
+                CANCEL + "Host: localhost\nContent-Type: application/json\nContent-Length: " + VALID_BODY.length();
+        try (Socket proxy = coordinator.sendText(head, "")) {
+            assertThat(coordinator.exchangeText(head, VALID_BODY)).startsWith("HTTP/1.1 200");
+            proxy.getOutputStream().write(VALID_BODY.replace("job", "old").getBytes(StandardCharsets.UTF_8));
+            assertThat(proxy.getInputStream().readAllBytes()).isNotEmpty();
+        }
+
+        KnownIssue.expectFailure(
+                "F1",
+                "\"old\"",
+                () -> assertThat(coordinator.calls)
+                        .extracting(call -> ((AdminRequest.ChangeJob) call.argument()).name())
+                        .containsExactly("job"));
     }
 
     @ParameterizedTest
