@@ -7,6 +7,6 @@
 **Fix.** From cluster version 8 on, the metadata keeps the incarnations of the last 1,000 removed processes. A new process under the same id still joins, as after scaling down and up.
 Keeping the record instead was rejected: a dead log node in the topology counts against the clock's majority.
 
-**Limit.** A worker's record has no incarnation, so one that has had no session with the coordinator that removes it is not recognized.
+A worker that has had no session with the coordinator that removes it needed [another fix](bug-removed-worker-without-session.md).
 
 **Test.** `ShardSupervisionTest.removedProcessStaysRemovedAfterAPauseButANewOneIsActive`.

@@ -12,7 +12,6 @@ import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.cluster.TopicKind;
-import dev.gangway.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -288,12 +287,7 @@ class ShardSupervisionTest {
         cluster.getHost("worker-0").resumeProcess();
         cluster.runForMs(5_000);
 
-        NodeStatus.State state = cluster.getNode("worker-0").state();
-        KnownIssue.expectFailureIf(
-                hasFailover,
-                "removed-worker-without-session",
-                "but was: UP",
-                () -> assertThat(state).isEqualTo(NodeStatus.State.REMOVED));
+        assertThat(cluster.getNode("worker-0").state()).isEqualTo(NodeStatus.State.REMOVED);
     }
 
     @Test

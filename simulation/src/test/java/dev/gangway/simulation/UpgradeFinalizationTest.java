@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.coordinator.metadata.FormerRules;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.wire.VersionRange;
+import dev.gangway.simulatedruntime.SimulatedHost;
 import org.junit.jupiter.api.Test;
 
 /** Formats and rules of cluster version 8 apply only after the finalization, and only to input that no earlier attempt has read. */
@@ -59,6 +61,28 @@ class UpgradeFinalizationTest {
         fixture.submitJob(createJob("job", JobSpec.Mode.LIVE));
 
         assertThat(readVersion8FromMs("job")).isEqualTo(Watermarks.MIN);
+    }
+
+    /** Its session precedes the finalization, and the coordinator that removes it has had none. */
+    @Test
+    void workerFromBeforeTheFinalizationStaysRemovedAfterAPause() {
+        base.finalizeUpgrade();
+        base.runForSeconds(2);
+        SimulatedHost worker = base.cluster.getWorkers().get(0);
+        worker.pauseProcess();
+        base.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        base.runForSeconds(10);
+        base.callAdmin((service, requestId) -> service.removeNode(new AdminRequest.ChangeNode(requestId, "worker-0")));
+        base.waitUntil(
+                status -> status.nodes().stream().noneMatch(node -> node.id().equals("worker-0")));
+
+        worker.resumeProcess();
+        base.runForSeconds(5);
+
+        assertThat(base.getStatus().nodes())
+                .filteredOn(node -> node.id().equals("worker-0"))
+                .extracting(NodeStatus::state)
+                .containsExactly(NodeStatus.State.REMOVED);
     }
 
     @Test

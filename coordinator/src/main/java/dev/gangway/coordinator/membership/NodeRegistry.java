@@ -52,10 +52,12 @@ public final class NodeRegistry {
             incarnationsByWorkerId.put(nodeId, incarnation);
             WorkerRecord previous = metadata.findWorker(nodeId);
             WorkerRecord current = new WorkerRecord(
-                    nodeId,
-                    worker.getHost(),
-                    worker.getRegistration().slotCount(),
-                    previous == null ? findInitialMode(metadata, nodeId, incarnation) : previous.mode());
+                            nodeId,
+                            worker.getHost(),
+                            worker.getRegistration().slotCount(),
+                            previous == null ? findInitialMode(metadata, nodeId, incarnation) : previous.mode(),
+                            WorkerRecord.UNKNOWN_INCARNATION)
+                    .withIncarnation(incarnation, metadata.getClusterVersion());
             if (!current.equals(previous)) {
                 store.proposeChanges(List.of(new Change.PutWorker(current)));
             }
@@ -128,9 +130,13 @@ public final class NodeRegistry {
         deadSinceMs.keySet().removeIf(id -> connectedIds.contains(id) || metadata.findWorker(id) == null);
         incarnationsByWorkerId.keySet().removeIf(id -> metadata.findWorker(id) == null);
         for (WorkerRecord worker : metadata.getWorkers()) {
-            Long incarnation = incarnationsByWorkerId.get(worker.id());
-            // A later leader may never have a session with this process, so this does not wait for the deletion.
-            if (worker.mode() == NodeMode.REMOVED && incarnation != null) {
+            long incarnation = incarnationsByWorkerId.getOrDefault(worker.id(), worker.incarnation());
+            // The record of a process that has registered before the finalization lacks its incarnation.
+            WorkerRecord current = worker.withIncarnation(incarnation, metadata.getClusterVersion());
+            if (!current.equals(worker)) {
+                changes.add(new Change.PutWorker(current));
+            }
+            if (worker.mode() == NodeMode.REMOVED && incarnation != WorkerRecord.UNKNOWN_INCARNATION) {
                 addRemovedProcess(metadata, new RemovedProcess(worker.id(), incarnation), changes);
             }
             if (!connectedIds.contains(worker.id())) {
