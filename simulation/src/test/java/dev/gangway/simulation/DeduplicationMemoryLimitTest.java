@@ -5,11 +5,8 @@ import static dev.gangway.simulation.MemoryLimitFixture.createWindow;
 import static dev.gangway.simulation.RecoveryFixture.JOB;
 import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 
-import dev.gangway.operators.plan.StateEstimate;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
-import dev.gangway.testsupport.KnownIssue;
-import dev.gangway.worker.state.SpillPolicy;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -93,7 +90,7 @@ class DeduplicationMemoryLimitTest {
         fixture.assertJobsCatchUp("with three jobs", jobNames);
     }
 
-    /** The estimate is the same for any {@code keyGroupCount}. The ids are those of one retention at the estimate's rate. */
+    /** The ids are those of one retention at the estimate's rate. */
     @ParameterizedTest(name = "keyGroupCount={0}")
     @ValueSource(ints = {4, 128})
     void jobRunsInTwiceItsLeastMemory(int keyGroupCount) throws Exception {
@@ -101,19 +98,11 @@ class DeduplicationMemoryLimitTest {
                 keyGroupCount,
                 new JobSpec.Deduplicate("id", Duration.ofDays(1).toMillis(), null),
                 createWindow(1, List.of(), 1));
-        long minMemoryBytes =
-                StateEstimate.estimateState(job, 1, 1L, SpillPolicy.DEFAULT.minHistoryMs()).stages().stream()
-                        .mapToLong(StateEstimate.Stage::minMemoryBytes)
-                        .sum();
-        MemoryLimitFixture fixture = new MemoryLimitFixture(1, 2 * minMemoryBytes);
+        MemoryLimitFixture fixture = new MemoryLimitFixture(1, 2 * MemoryLimitFixture.estimateMinMemoryBytes(job, 1));
         fixture.counting.submitJob(job);
         fixture.importEvents(86_400, 1_000, index -> "\"id\":" + index + ",\"key\":0");
 
-        KnownIssue.expectFailureIf(
-                keyGroupCount > 4,
-                "least-memory",
-                "exceeds the memory limit",
-                () -> fixture.assertJobCatchesUp("with twice the least memory"));
+        fixture.assertJobCatchesUp("with twice the least memory");
     }
 
     private static JobSpec createDeduplication(Duration retention, JobSpec.Window... windows) {

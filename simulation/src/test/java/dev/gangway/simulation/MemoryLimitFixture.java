@@ -5,6 +5,7 @@ import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.operators.plan.StateEstimate;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
@@ -22,6 +23,7 @@ import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.runtime.Environment;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.worker.log.LogClient;
+import dev.gangway.worker.state.SpillPolicy;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,6 +100,13 @@ final class MemoryLimitFixture {
                         null,
                         ExpressionParser.parseCondition("value >= " + index)))
                 .toList();
+    }
+
+    /** The least memory that {@code job validate} prints for one event per second. */
+    static long estimateMinMemoryBytes(JobSpec job, long keyCount) {
+        return StateEstimate.estimateState(job, 1, keyCount, SpillPolicy.DEFAULT.minHistoryMs()).stages().stream()
+                .mapToLong(StateEstimate.Stage::minMemoryBytes)
+                .sum();
     }
 
     long getEventTimeMs() {

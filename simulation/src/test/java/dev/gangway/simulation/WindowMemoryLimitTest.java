@@ -174,6 +174,19 @@ class WindowMemoryLimitTest {
         fixture.assertJobCatchesUp("on the smaller worker");
     }
 
+    /** The keys and entries take under 30 KB, which is less than the input buffers or 256 key groups do. */
+    @ParameterizedTest(name = "keyGroupCount={0}")
+    @ValueSource(ints = {1, 256})
+    void smallWindowRunsInTwiceItsLeastMemory(int keyGroupCount) throws Exception {
+        JobSpec job = createJob(keyGroupCount, null, createWindow(1, List.of(), 3_600));
+        MemoryLimitFixture fixture =
+                new MemoryLimitFixture(1, 2 * MemoryLimitFixture.estimateMinMemoryBytes(job, 1_000));
+        fixture.counting.submitJob(job);
+        fixture.importEvents(8_000, 1_000, index -> formatFields(index % 1_000, index));
+
+        fixture.assertJobCatchesUp("with twice the least memory");
+    }
+
     /** An open bug. The keys' totals take 3 MB, and their rows of one window end, which are collected, 13 MB. */
     @Test
     void rowsOfOneWindowEndMayExceedTheMemory() throws Exception {

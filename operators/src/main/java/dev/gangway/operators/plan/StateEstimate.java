@@ -34,6 +34,14 @@ public record StateEstimate(long rate, @Nullable Long keyCount, List<Stage> stag
     /** With the spare capacity of such a queue. */
     private static final double QUEUE_ELEMENT_WORDS = 6;
 
+    /** The smallest tables, pages and runs of one key group, which it allocates at any rate. */
+    private static final long ID_KEY_GROUP_BYTES = 8 << 10;
+
+    private static final long WINDOW_KEY_GROUP_BYTES = 4 << 10;
+
+    /** The smallest input buffers of a job on one data loop. A job has at most one loop for each slot. */
+    private static final long INPUT_BUFFER_BYTES = 140 << 10;
+
     /** The headers of a changelog batch, and its entry in the log's index. */
     private static final double BATCH_BYTES = 127;
 
@@ -52,9 +60,9 @@ public record StateEstimate(long rate, @Nullable Long keyCount, List<Stage> stag
     private static final double SNAPSHOT_MARGIN = 2;
 
     /**
-     * The figures of one stage.
+     * The figures of one stage. The last one, of {@code kind} "input", has those of the job's input buffers.
      *
-     * @param output null for deduplication without a topic
+     * @param output null for the input, and for deduplication without a topic
      * @param residentBytes the memory of all workers that keeps all state, without standby copies
      * @param minMemoryBytes the part of that which cannot move to the log
      * @param logBytes one replica in the log, if the state has moved
@@ -73,11 +81,12 @@ public record StateEstimate(long rate, @Nullable Long keyCount, List<Stage> stag
         if (deduplicate != null) {
             double idCount = rate * (deduplicate.retentionMs() / 1000.0);
             boolean spills = deduplicate.retentionMs() >= minSpilledHistoryMs;
+            long fixedBytes = spec.maxParallelism() * ID_KEY_GROUP_BYTES;
             stages.add(new Stage(
                     "deduplicate",
                     deduplicate.outputTopic(),
-                    spec.replicas() * (long) (idCount * HOT_ID_BYTES),
-                    spec.replicas() * (long) (idCount * (spills ? FILTER_BYTES : HOT_ID_BYTES)),
+                    spec.replicas() * (fixedBytes + (long) (idCount * HOT_ID_BYTES)),
+                    spec.replicas() * (fixedBytes + (long) (idCount * (spills ? FILTER_BYTES : HOT_ID_BYTES))),
                     (long) (storedEventCount * (CHANGELOG_ID_BYTES + overheadBytes + (spills ? RUN_ID_BYTES : 0)))));
         }
         for (JobSpec.Window window : spec.windows()) {
@@ -87,7 +96,8 @@ public record StateEstimate(long rate, @Nullable Long keyCount, List<Stage> stag
             long distinctCount = countDistinctAggregates(window);
             double aggregateWords = computeAggregateWords(window, eventCount / windowKeyCount);
             double wordsPerKey = aggregateWords + window.sizesMs().size();
-            double totalBytes = computeTotalBytes(window, windowKeyCount, aggregateWords, distinctCount * eventCount);
+            double totalBytes = spec.maxParallelism() * WINDOW_KEY_GROUP_BYTES
+                    + computeTotalBytes(window, windowKeyCount, aggregateWords, distinctCount * eventCount);
             double snapshotBytes = windowKeyCount * (SNAPSHOT_KEY_BYTES + SNAPSHOT_WORD_BYTES * wordsPerKey)
                     + distinctCount
                             * eventCount
@@ -107,6 +117,8 @@ public record StateEstimate(long rate, @Nullable Long keyCount, List<Stage> stag
                     spec.replicas() * (long) (totalBytes + unspilledCount * residentEntryBytes),
                     (long) (storedEventCount * (entryBytes + overheadBytes) * (1 + snapshotShare))));
         }
+        long inputBytes = INPUT_BUFFER_BYTES * spec.replicas() * spec.parallelism();
+        stages.add(new Stage("input", null, inputBytes, inputBytes, 0));
         return new StateEstimate(rate, keyCount, stages);
     }
 
