@@ -2,11 +2,11 @@ package dev.gangway.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.gangway.protocol.job.JobFileParser;
+import dev.gangway.testsupport.ClientPrograms;
 import dev.gangway.verifier.recount.LogRecord;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -138,18 +138,13 @@ class ManualCorrectionsTest {
 
     private Map<String, List<JsonNode>> applyRecords(List<String> lines) throws Exception {
         Path recordsFile = Files.write(directory.resolve("records.jsonl"), lines);
-        Process process;
-        try {
-            process = new ProcessBuilder(
-                            "python3",
-                            "src/test/python/apply_corrections.py",
-                            "../docs/semantics.md",
-                            recordsFile.toString())
-                    .redirectErrorStream(true)
-                    .start();
-        } catch (IOException e) {
-            return abort("python3 is not installed: " + e.getMessage());
-        }
+        Process process = new ProcessBuilder(
+                        ClientPrograms.requireProgram("python3"),
+                        "src/test/python/apply_corrections.py",
+                        "../docs/semantics.md",
+                        recordsFile.toString())
+                .redirectErrorStream(true)
+                .start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         assertThat(process.waitFor()).as(output).isZero();
         Map<String, List<JsonNode>> rowsByTopic = new HashMap<>();

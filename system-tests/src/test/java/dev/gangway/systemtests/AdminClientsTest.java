@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.systemtests.support.Command;
 import dev.gangway.systemtests.support.TestCluster;
+import dev.gangway.testsupport.ClientPrograms;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -11,7 +12,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,10 +54,9 @@ class AdminClientsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"aiokafka", "kafka-python", "confluent-kafka"})
-    @EnabledIfEnvironmentVariable(named = "GANGWAY_TEST_PYTHON", matches = ".+")
     void pythonClientsTakeTurns(String library) throws Exception {
         Command.runProgram(
-                        System.getenv("GANGWAY_TEST_PYTHON"),
+                        ClientPrograms.requirePythonClients(),
                         "system-tests/src/test/python/check_admin_clients.py",
                         library,
                         cluster.getClients().bootstrapServers())

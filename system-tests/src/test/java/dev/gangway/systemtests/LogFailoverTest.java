@@ -2,13 +2,13 @@ package dev.gangway.systemtests;
 
 import static dev.gangway.systemtests.support.TestJob.UNIQUE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.gangway.systemtests.support.Command;
 import dev.gangway.systemtests.support.EventProducer;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.TestJob;
 import dev.gangway.systemtests.support.Waiting;
+import dev.gangway.testsupport.ClientPrograms;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,9 +28,7 @@ class LogFailoverTest {
     void groupConsumersNeitherSkipNorRepeatARow() throws Exception {
         TestJob job = cluster.createJob("failover", 6).submitJob();
         String topic = job.getTopic(UNIQUE);
-        assumeThat(Command.runProgram("sh", "-c", "command -v kcat").exitCode())
-                .as("kcat is installed")
-                .isZero();
+        ClientPrograms.requireProgram("kcat");
         List<String> received = new ArrayList<>();
         try (var consumer = cluster.getClients()
                         .createConsumer(Map.of(

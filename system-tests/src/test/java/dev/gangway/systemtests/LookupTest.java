@@ -12,6 +12,7 @@ import dev.gangway.systemtests.support.Event;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.TestJob;
 import dev.gangway.systemtests.support.Waiting;
+import dev.gangway.testsupport.ClientPrograms;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisFuture;
 import java.io.IOException;
@@ -23,7 +24,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
@@ -33,7 +33,6 @@ import redis.clients.jedis.RedisProtocol;
 
 /** Stock clients and raw sockets against the lookup servers of three workers. */
 class LookupTest {
-    private static final String CLIENTS_VARIABLE = "GANGWAY_TEST_REDIS_CLIENTS";
     private static final long CARD_ID = 4111_1111_1111_1111L;
 
     @RegisterExtension
@@ -65,9 +64,8 @@ class LookupTest {
     }
 
     @Test
-    @EnabledIfEnvironmentVariable(named = CLIENTS_VARIABLE, matches = ".+")
     void clientsOfOtherLanguagesAndTheManualsScorerWork() throws Exception {
-        String directory = System.getenv(CLIENTS_VARIABLE);
+        String directory = ClientPrograms.requireRedisClients();
         String python = directory + "/bin/python";
         startJob("languages");
         Command.runProgram(python, "system-tests/src/test/python/check_lookups.py", servers.get(0), key)

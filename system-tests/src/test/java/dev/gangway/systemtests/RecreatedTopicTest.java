@@ -1,11 +1,10 @@
 package dev.gangway.systemtests;
 
-import static org.assertj.core.api.Assumptions.assumeThat;
-
 import dev.gangway.systemtests.support.Command;
 import dev.gangway.systemtests.support.KafkaClients;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.Waiting;
+import dev.gangway.testsupport.ClientPrograms;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -25,9 +24,7 @@ class RecreatedTopicTest {
 
     @Test
     void idempotentLibrdkafkaProducerContinues(@TempDir Path directory) throws Exception {
-        assumeThat(Command.runProgram("sh", "-c", "command -v kcat").exitCode())
-                .as("kcat is installed")
-                .isZero();
+        ClientPrograms.requireProgram("kcat");
         KafkaClients clients = cluster.getClients();
         Path input = Files.writeString(directory.resolve("input"), LINE.repeat(LINE_COUNT));
         clients.createTopic("events", 1);

@@ -2,11 +2,10 @@ package dev.gangway.coordinator.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.File;
+import dev.gangway.testsupport.ClientPrograms;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -17,12 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 
 /** One tab of a headless Chromium, driven through the DevTools protocol. */
 final class Browser implements AutoCloseable {
@@ -34,7 +31,6 @@ final class Browser implements AutoCloseable {
     private final WebSocket socket;
     private int lastRequestId;
 
-    /** Skips the test if {@code chromium} is not on the PATH. */
     Browser(Path profileDirectory) throws Exception {
         process = startChromium(profileDirectory);
         try {
@@ -56,14 +52,8 @@ final class Browser implements AutoCloseable {
     }
 
     private static Process startChromium(Path profileDirectory) throws IOException {
-        Optional<Path> chromium = Pattern.compile(File.pathSeparator)
-                .splitAsStream(System.getenv("PATH"))
-                .map(pathEntry -> Path.of(pathEntry, "chromium"))
-                .filter(Files::isExecutable)
-                .findFirst();
-        assumeTrue(chromium.isPresent(), "chromium is not installed");
         List<String> command = new ArrayList<>(List.of(
-                chromium.get().toString(),
+                ClientPrograms.requireProgram("chromium"),
                 "--headless",
                 "--disable-gpu",
                 "--disable-quic",

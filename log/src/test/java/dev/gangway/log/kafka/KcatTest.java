@@ -2,16 +2,14 @@ package dev.gangway.log.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.gangway.protocol.cluster.TopicKind;
-import java.io.File;
+import dev.gangway.testsupport.ClientPrograms;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -43,8 +41,7 @@ class KcatTest {
 
     @BeforeAll
     static void requireKcat() {
-        assumeTrue(Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-                .anyMatch(directory -> Files.isExecutable(Path.of(directory, "kcat"))));
+        ClientPrograms.requireProgram("kcat");
     }
 
     @BeforeEach

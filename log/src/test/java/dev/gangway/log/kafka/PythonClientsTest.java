@@ -3,16 +3,14 @@ package dev.gangway.log.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.testsupport.ClientPrograms;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Skipped unless GANGWAY_TEST_PYTHON names an interpreter that has the libraries; .ci/run installs one. */
-@EnabledIfEnvironmentVariable(named = "GANGWAY_TEST_PYTHON", matches = ".+")
 class PythonClientsTest {
     @ParameterizedTest
     @ValueSource(strings = {"aiokafka", "kafka-python", "confluent-kafka"})
@@ -21,7 +19,7 @@ class PythonClientsTest {
             fixture.cluster.addTopic("events", TopicKind.INPUT, 1, 1000);
             Path outputFile = outputDirectory.resolve("output");
             Process process = new ProcessBuilder(
-                            System.getenv("GANGWAY_TEST_PYTHON"),
+                            ClientPrograms.requirePythonClients(),
                             "src/test/python/check_client.py",
                             library,
                             fixture.getBootstrapServers())
