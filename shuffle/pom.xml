@@ -20,5 +20,10 @@
       <artifactId>gangway-simulated-runtime</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.gangway</groupId>
+      <artifactId>gangway-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
