@@ -80,6 +80,9 @@ final class ClusterSimulation {
     /** Of this many consecutive seeds, one suspends its first job under load after the recovery. */
     private static final int STOP_SEED_PERIOD = 3;
 
+    /** Of this many consecutive seeds, all but one restart workers during lookups after the input has ended. */
+    private static final int LOOKUP_RESTART_SEED_PERIOD = 2;
+
     private final Simulator simulator;
     private final Scenario scenario;
     private final SimulatedCluster cluster;
@@ -176,14 +179,11 @@ final class ClusterSimulation {
         awaitWatermark(simulator.getCurrentTimeMs()
                 + JobShapes.MAX_CLOCK_SKEW_MS
                 + (scenario.hasFeature(Feature.SIZES_UPDATE) ? JobShapes.RESIZED_WINDOW_MS : JobShapes.MAX_WINDOW_MS));
-        // Its scheduled removal would otherwise restart the workers during the check of their lookups.
-        cluster.removeSlowKeyGroup();
+        checkLookupsDuringRestart(lookups);
         awaitWatermark(simulator.getCurrentTimeMs() + JobShapes.CORRECTION_INTERVAL_MS);
         consumers.finishReading();
         waitUntil("every topic is read", consumers::isFinished, RECOVERY_TIMEOUT);
-        lookups.checkIdleJobs(status.jobs().stream()
-                .filter(job -> operator.getAppliedFile(job.name()).source().mode() != JobSpec.Mode.BACKFILL)
-                .toList());
+        lookups.checkIdleJobs(listLiveJobs());
 
         if (bridge != null) {
             bridge.checkCopy();
@@ -199,6 +199,22 @@ final class ClusterSimulation {
                 .flatMap(job -> LatenessCheck.checkLateRecords(job, history, outages).stream())
                 .toList();
         return summarizeRun(faultCount, lateCauses);
+    }
+
+    /** This is the last restart, so the final check of lookups tolerates no error. */
+    private void checkLookupsDuringRestart(LookupClients lookups) {
+        cluster.removeSlowKeyGroup();
+        if (!scenario.failoverOnly() && simulator.getSeed() % LOOKUP_RESTART_SEED_PERIOD != 0) {
+            BooleanSupplier hasAllAnswers = lookups.restartWorkersDuringLookups(listLiveJobs());
+            awaitStatus(
+                    "every worker answers after a restart", current -> hasAllAnswers.getAsBoolean(), RECOVERY_TIMEOUT);
+        }
+    }
+
+    private List<JobStatus> listLiveJobs() {
+        return status.jobs().stream()
+                .filter(job -> operator.getAppliedFile(job.name()).source().mode() != JobSpec.Mode.BACKFILL)
+                .toList();
     }
 
     private JobRun describeRun(JobSpec submitted, JobStatus job) {

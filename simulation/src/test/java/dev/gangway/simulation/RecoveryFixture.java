@@ -32,6 +32,7 @@ import dev.gangway.simulation.scenario.Experiments;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -155,15 +156,32 @@ final class RecoveryFixture {
         return admin.awaitResult(call, TIMEOUT);
     }
 
-    /** Returns the message with which the active coordinator refuses {@code call}. */
+    /** Returns the message with which the active coordinator refuses {@code call}. A deposed one must refuse it likewise, or ask for a retry. */
     String readRefusal(BiFunction<AdminService, String, CompletableFuture<?>> call) {
         // A deposed coordinator leads until it learns of the election.
+        List<SimulatedHost> leaders = cluster.getConsensus().listLeadingHosts();
+        List<CompletableFuture<?>> earlyResults = new ArrayList<>();
+        if (leaders.size() > 1) {
+            leaders.forEach(host ->
+                    earlyResults.add(call.apply(cluster.getAdminEndpoint(host).service(), "refused")));
+        }
         simulator.runUntil(() -> cluster.getConsensus().listLeadingHosts().size() == 1, TIMEOUT);
-        CompletableFuture<?> result = call.apply(cluster.chooseAdminEndpoint().service(), "refused");
+        AdminException refusal =
+                awaitRefusal(call.apply(cluster.chooseAdminEndpoint().service(), "refused"));
+        for (CompletableFuture<?> result : earlyResults) {
+            AdminException earlyRefusal = awaitRefusal(result);
+            if (!AdminSession.isRetriable(earlyRefusal.getError())) {
+                assertThat(earlyRefusal).hasMessage(refusal.getMessage());
+            }
+        }
+        return refusal.getMessage();
+    }
+
+    private AdminException awaitRefusal(CompletableFuture<?> result) {
         simulator.runUntil(result::isDone, TIMEOUT);
         Throwable failure = result.handle((value, error) -> error).join();
         assertThat(failure).isInstanceOf(AdminException.class);
-        return failure.getMessage();
+        return (AdminException) failure;
     }
 
     /** The topic has one shard. */

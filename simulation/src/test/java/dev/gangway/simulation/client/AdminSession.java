@@ -92,7 +92,10 @@ public final class AdminSession {
                 || refusal.getError().kind() == AdminError.Kind.INVALID) {
             throw new AssertionError("a valid command failed with " + error, error);
         }
-        return refusal.getError().kind() == AdminError.Kind.NOT_LEADER
-                || refusal.getError().kind() == AdminError.Kind.UNAVAILABLE;
+        return isRetriable(refusal.getError());
+    }
+
+    public static boolean isRetriable(AdminError error) {
+        return error.kind() == AdminError.Kind.NOT_LEADER || error.kind() == AdminError.Kind.UNAVAILABLE;
     }
 }

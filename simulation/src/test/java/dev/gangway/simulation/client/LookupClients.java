@@ -22,9 +22,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -36,6 +38,7 @@ import java.util.stream.Stream;
 public final class LookupClients {
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(40);
     private static final int KEY_COUNT = 24;
+    private static final long FINAL_TIMEOUT_MS = 1_000;
 
     private record Client(Endpoint<LookupRouter> endpoint, LookupSession session, Map<String, Long> windowEndsByKey) {}
 
@@ -63,20 +66,62 @@ public final class LookupClients {
     public void checkIdleJobs(List<JobStatus> jobs) {
         stopped = true;
         for (JobStatus job : jobs) {
-            for (JobStatus.Stage stage : job.stages()) {
-                LogRecord row = stage.stageId() > JobSpec.DEDUPLICATE_STAGE_ID
-                                && history.getTopics().contains(stage.outputTopic())
-                        ? history.findLastRecord(stage.outputTopic(), random)
-                        : null;
-                if (row != null) {
-                    cluster.getWorkers()
-                            .forEach(host -> requireAnswer(
-                                    host,
-                                    createRequest(
-                                            List.of(row), job.committedWatermark() - JobShapes.MAX_WINDOW_MS, 1_000)));
+            for (LogRecord row : chooseStageRows(job)) {
+                LookupRequest request = createRequest(
+                        List.of(row), job.committedWatermark() - JobShapes.MAX_WINDOW_MS, FINAL_TIMEOUT_MS);
+                cluster.getWorkers().forEach(host -> requireAnswer(host, request));
+            }
+        }
+    }
+
+    /**
+     * Asks every worker for every stage of {@code jobs}, and restarts one worker or all while the requests wait for their window end.
+     * The result tells whether each request has been answered since. Every error must be retriable.
+     */
+    public BooleanSupplier restartWorkersDuringLookups(List<JobStatus> jobs) {
+        long minWindowEnd = cluster.getSimulator().getCurrentTimeMs() + JobShapes.MAX_WINDOW_MS;
+        List<CompletableFuture<Void>> answers = new ArrayList<>();
+        for (JobStatus job : jobs) {
+            for (LogRecord row : chooseStageRows(job)) {
+                for (SimulatedHost host : cluster.getWorkers()) {
+                    CompletableFuture<Void> answer = new CompletableFuture<>();
+                    answers.add(answer);
+                    repeatRequest(host, createRequest(List.of(row), minWindowEnd, FINAL_TIMEOUT_MS), answer);
                 }
             }
         }
+        cluster.getSimulator().runFor(Duration.ofMillis(random.nextLong(JobShapes.MAX_WINDOW_MS)));
+        (random.nextBoolean() ? cluster.getWorkers() : List.of(Choices.chooseElement(random, cluster.getWorkers())))
+                .forEach(SimulatedHost::restartProcess);
+        return () -> answers.stream().allMatch(CompletableFuture::isDone);
+    }
+
+    /** One row of each window stage that has any. */
+    private List<LogRecord> chooseStageRows(JobStatus job) {
+        return job.stages().stream()
+                .filter(stage -> stage.stageId() > JobSpec.DEDUPLICATE_STAGE_ID
+                        && history.getTopics().contains(stage.outputTopic()))
+                .map(stage -> history.findLastRecord(stage.outputTopic(), random))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private void repeatRequest(SimulatedHost host, LookupRequest request, CompletableFuture<Void> answer) {
+        if (answer.isDone()) {
+            return;
+        }
+        cluster.getSimulator()
+                .scheduleAction(Duration.ofMillis(FINAL_TIMEOUT_MS), () -> repeatRequest(host, request, answer));
+        submitRequest(
+                host,
+                request,
+                outcome -> outcome.ifPresentOrElse(
+                        error -> require(
+                                error.kind() == LookupError.Kind.UNAVAILABLE,
+                                "%s returns %s during a restart",
+                                host.getName(),
+                                error),
+                        () -> answer.complete(null)));
     }
 
     private void requireAnswer(SimulatedHost host, LookupRequest request) {

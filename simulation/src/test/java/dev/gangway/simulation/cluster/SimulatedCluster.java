@@ -304,9 +304,12 @@ public final class SimulatedCluster {
     /** A coordinator that believes that it leads, or else any. */
     public Endpoint<AdminService> chooseAdminEndpoint() {
         List<SimulatedHost> leaders = consensus.listLeadingHosts();
-        return adminEndpoints.get(
-                Choices.chooseElement(simulator.getRandom(), leaders.isEmpty() ? coordinators : leaders)
-                        .getName());
+        return getAdminEndpoint(
+                Choices.chooseElement(simulator.getRandom(), leaders.isEmpty() ? coordinators : leaders));
+    }
+
+    public Endpoint<AdminService> getAdminEndpoint(SimulatedHost host) {
+        return adminEndpoints.get(host.getName());
     }
 
     public Simulator getSimulator() {
