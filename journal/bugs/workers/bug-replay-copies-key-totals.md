@@ -1,4 +1,4 @@
-# A late event of a key with a third of the memory limit fails its job
+# replay-copies-key-totals: a late event of a key with a third of the memory limit fails its job
 
 **Found by** the model that fixed [the replay's entries](bug-late-event-fails-spilled-job.md), in the simulation. One key had 1.6 MB of distinct values at a limit of 4 MiB, and one late event made the job `FAILED`.
 
