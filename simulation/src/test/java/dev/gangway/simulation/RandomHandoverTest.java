@@ -13,7 +13,6 @@ import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.client.WireProducer;
 import dev.gangway.simulation.client.WireProducer.Kind;
-import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,22 +61,14 @@ class RandomHandoverTest {
         "LIBRDKAFKA_WITHOUT_ID, false, 100",
         "OLD_CLIENT, false, 600"
     })
-    void drainDoesNotStallTheWatermark(Kind kind, boolean steady, long maxStallMs) throws Exception {
+    void drainDoesNotStallTheWatermark(Kind kind, boolean steady, long maxStallMs) {
         Scenario scenario = new Scenario(new RecoveryFixture(3), List.of(kind), steady);
 
         scenario.drainLeader();
+        long drainMs = scenario.fixture.simulator.getCurrentTimeMs();
 
-        long stallMs = scenario.fixture.measureStallMs(3_500, 10);
-        KnownIssue.expectFailureIf(
-                kind == Kind.OLD_CLIENT,
-                "handover-tail",
-                "700L",
-                () -> assertThat(stallMs).isLessThanOrEqualTo(maxStallMs));
-        KnownIssue.expectFailureIf(
-                kind == Kind.LIBRDKAFKA_WITHOUT_ID,
-                "handover-tail",
-                "Expecting all elements",
-                () -> assertThat(scenario.producers).allMatch(WireProducer::usesCurrentLeaders));
+        assertThat(scenario.fixture.measureStallMs(3_500, 10)).isLessThanOrEqualTo(maxStallMs);
+        assertThat(scenario.producers).allMatch(producer -> producer.usesCurrentLeaders(drainMs));
         scenario.checkRecords(true);
     }
 

@@ -141,7 +141,7 @@ public final class FaultReporter {
         if (wasDelayed && !report.ongoing().contains(Fault.DELAY)) {
             stalls.recordEnd(detector.getTimeMs());
         }
-        if (report.containsFault(Fault.DELAY)) {
+        if (report.containsFault(Fault.DELAY) && detector.getClientQueues().predictWaitMs(topicId) > 0) {
             nextQueueReportMs = detector.getTimeMs() + QUEUE_REPORT_INTERVAL_MS;
         }
         lastReport = report;

@@ -52,6 +52,15 @@ final class ForwardingSession implements ClientQueueMonitor.ClientWaits {
      */
     private static final long OVERDUE_MS = 15;
 
+    /**
+     * The default {@code retry.backoff.ms}, which is the predicted wait of an overdue retry. A stall would hold for three times as
+     * long, and the stalls of clients that move one after another would keep each other's backlog holds from expiring.
+     */
+    private static final long RETRY_BACKOFF_MS = 100;
+
+    /** A longer wait for a retry is a stall. The hold of its prediction lasts at least {@link #OVERDUE_MS} beyond the backoff. */
+    private static final long RETRY_STALL_MS = 110;
+
     /** Several retries of a client that backs off. */
     private static final long RETRY_TIMEOUT_MS = 800;
 
@@ -395,9 +404,10 @@ final class ForwardingSession implements ClientQueueMonitor.ClientWaits {
         return awaitedRetries.isEmpty() ? readThroughNs : awaitedRetries.get(0).readThroughNs;
     }
 
-    /** For how long a read pass or a retry has been awaited. */
+    /** For how long a read pass or a stalled retry has been awaited. */
     private long findStalledMs() {
-        return Math.max(node.getElapsedMs(lastPassNs), findRetryWaitMs());
+        long retryWaitMs = findRetryWaitMs();
+        return Math.max(node.getElapsedMs(lastPassNs), retryWaitMs > RETRY_STALL_MS ? retryWaitMs : 0);
     }
 
     @Override
@@ -419,6 +429,8 @@ final class ForwardingSession implements ClientQueueMonitor.ClientWaits {
 
     @Override
     public long predictWaitMs(int requestedTopicId) {
-        return requestedTopicId == topicId && !closed ? predictedWaitMs : 0;
+        return requestedTopicId == topicId && !closed
+                ? Math.max(predictedWaitMs, findRetryWaitMs() > OVERDUE_MS ? RETRY_BACKOFF_MS : 0)
+                : 0;
     }
 }

@@ -19,6 +19,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -84,6 +85,7 @@ public final class WireProducer {
     private final List<Partition> partitions;
     private final Map<Integer, NodeConnection> connectionsByBrokerId = new TreeMap<>();
     private Limits limits = Limits.NONE;
+    private LongSupplier timestampAgeMs = () -> 0;
     private long requestCount;
     private int eventCount;
     private boolean ended;
@@ -95,6 +97,7 @@ public final class WireProducer {
         final List<String> eventIds = new ArrayList<>();
         int leaderId;
         long lastRequestIndex;
+        long lastSendMs;
 
         Partition(TopicInfo topic, int index) {
             this.topic = topic;
@@ -149,6 +152,11 @@ public final class WireProducer {
         this.limits = limits;
     }
 
+    /** The application sets each record's Kafka timestamp {@code ageMs} in the past. Its event time stays current. */
+    public void setTimestampAge(LongSupplier ageMs) {
+        timestampAgeMs = ageMs;
+    }
+
     public Kind getKind() {
         return kind;
     }
@@ -170,8 +178,11 @@ public final class WireProducer {
         return partitions.stream().allMatch(partition -> partition.batches.isEmpty());
     }
 
-    public boolean usesCurrentLeaders() {
-        return partitions.stream().allMatch(partition -> partition.leaderId == findLeaderId(partition));
+    /** librdkafka learns a partition's leader only from a response for that partition, so it needs a batch since {@code sinceMs}. */
+    public boolean usesCurrentLeaders(long sinceMs) {
+        return partitions.stream()
+                .filter(partition -> !kind.softwareName.equals("librdkafka") || partition.lastSendMs >= sinceMs)
+                .allMatch(partition -> partition.leaderId == findLeaderId(partition));
     }
 
     private int findLeaderId(Partition partition) {
@@ -205,7 +216,7 @@ public final class WireProducer {
             partition.eventIds.add(eventId);
             String value = "{\"event_id\":\"%s\",\"event_time\":%d}"
                     .formatted(eventId, nowMs - simulator.getRandom().nextInt(MAX_DISORDER_MS));
-            partition.batches.getLast().records.add(new SimpleRecord(nowMs, value.getBytes(UTF_8)));
+            partition.batches.getLast().records.add(new SimpleRecord(nowMs - timestampAgeMs.getAsLong(), value.getBytes(UTF_8)));
         }
         simulator.scheduleAction(Duration.ofMillis(LINGER_MS), this::sendBatches);
         simulator.scheduleAction(
@@ -299,6 +310,7 @@ public final class WireProducer {
                         batch.partition.topic.name(), name -> new ProduceRequestData.TopicProduceData().setName(name));
                 batch.inFlight = true;
                 batch.partition.lastRequestIndex = requestCount;
+                batch.partition.lastSendMs = simulator.getCurrentTimeMs();
                 batch.brokerId = brokerId;
                 SimpleRecord[] records = batch.records.toArray(SimpleRecord[]::new);
                 data.partitionData()
