@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +62,21 @@ class StalledNeighbourShardTest {
         scenario.stallDisk(stallMs);
         scenario.delaySyncs(syncMs, 14 * syncMs);
 
+        scenario.checkRecords();
+    }
+
+    @Test
+    void timestampsFromBeforeEveryHoldAreNoBacklog() {
+        Scenario scenario = new Scenario(1, new Limits(1_000, 5, MAX_BATCH_RECORDS, 99), false, false);
+        RecoveryFixture fixture = scenario.fixture;
+        scenario.producers.forEach(producer -> producer.setTimestampAgeMs(60_000));
+
+        scenario.stallDisk(3_000);
+        scenario.delaySyncs(60, 7_000);
+
+        assertThat(fixture.simulator.getCurrentTimeMs() - fixture.getJob(JOB).committedWatermark())
+                .as("lagMs")
+                .isLessThan(2_000);
         scenario.checkRecords();
     }
 

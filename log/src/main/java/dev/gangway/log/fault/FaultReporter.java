@@ -55,7 +55,7 @@ public final class FaultReporter {
         this.leader = leader;
         this.topicId = topicId;
         topic = detector.getTopic(topicId);
-        stalls = new StallSeries(detector, topic, logClockMs);
+        stalls = new StallSeries(detector, topic, leader.getStore(), logClockMs);
         seenPauseMs = detector.getTotalPauseMs();
         long lastEntryMs = detector.getTimeMs() - clockAgeMs;
         reportedTimesMs.putAll(topic.getLastTimesMs());

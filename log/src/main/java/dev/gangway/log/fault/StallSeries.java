@@ -1,5 +1,7 @@
 package dev.gangway.log.fault;
 
+import dev.gangway.log.partition.ShardIndex;
+import dev.gangway.log.partition.ShardStore;
 import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import java.util.function.LongSupplier;
@@ -15,6 +17,7 @@ final class StallSeries {
 
     private final FaultDetector detector;
     private final TopicFaults topic;
+    private final ShardStore store;
     private final LongSupplier logClockMs;
 
     /** The stalls whose holds have not expired. */
@@ -30,7 +33,8 @@ final class StallSeries {
 
     private long backlogExpiryMs = Long.MIN_VALUE;
 
-    StallSeries(FaultDetector detector, TopicFaults topic, LongSupplier logClockMs) {
+    StallSeries(FaultDetector detector, TopicFaults topic, ShardStore store, LongSupplier logClockMs) {
+        this.store = store;
         this.detector = detector;
         this.topic = topic;
         this.logClockMs = logClockMs;
@@ -55,16 +59,24 @@ final class StallSeries {
         return Math.min(explainedMs, clockMs - Math.min(clockMs, batchTimeMs));
     }
 
-    /** An unavailability or a retry may follow stalls that only another node has seen, so it explains any age. */
+    /**
+     * An unavailability or a retry may follow stalls that only a previous leader has seen, so it explains every age that the stored
+     * holds do, and the delay of a steady producer before them. The watermark has passed the creation of any older batch.
+     */
     private long findExplainedAgeMs(long nowMs) {
+        long ageMs = nowMs - Math.min(topic.refusalAges.findFaultStartMs(nowMs), recentStalls.findFaultStartMs(nowMs));
+        long unavailableMs = detector.getUnavailableMs(topic.id);
         long sinceMs = nowMs - RefusalAges.RETRY_PERIOD_MS;
-        if (detector.getUnavailableMs(topic.id) > 0
+        if (unavailableMs > 0
                 || topic.hasOccurredSince(Fault.UNAVAILABLE, sinceMs)
                 || topic.hasOccurredSince(Fault.LEADER_CHANGE, sinceMs)
                 || topic.hasOccurredSince(Fault.REFUSAL, sinceMs)) {
-            return FaultReport.MAX_REFUSED_AGE_MS;
+            long clockMs = logClockMs.getAsLong();
+            ShardIndex index = store.getIndex();
+            long storedAgeMs = clockMs - index.getHolds().findStartMs(Math.min(index.getClockMs(), clockMs - unavailableMs));
+            return Math.min(Math.max(ageMs, storedAgeMs) + RefusalAges.RETRY_PERIOD_MS, FaultReport.MAX_REFUSED_AGE_MS);
         }
-        return nowMs - Math.min(topic.refusalAges.findFaultStartMs(nowMs), recentStalls.findFaultStartMs(nowMs));
+        return ageMs;
     }
 
     void recordStart(long stalledMs, long nowMs) {

@@ -17,6 +17,8 @@ public final class ShardIndex {
     /** The segments that have events. Events of one time are in one entry, so the keys differ. */
     private final NavigableMap<Long, SegmentIndex> segmentsByLastEventMs = new TreeMap<>();
 
+    private final StoredHolds holds = new StoredHolds();
+
     private final NavigableMap<Long, SegmentIndex> gapsByBase = new TreeMap<>();
     private LogStart logStart = LogStart.createInitial();
     private PartitionBounds removedBounds = new PartitionBounds();
@@ -45,6 +47,7 @@ public final class ShardIndex {
             removeEvents(getOpenSegment());
             getOpenSegment().addEffect(effect);
             addEvents(getOpenSegment());
+            effect.events().forEach(holds::recordEvent);
         }
         batchCount += effect.batches().size();
         clockMs = effect.clockMs();
@@ -192,6 +195,10 @@ public final class ShardIndex {
             }
         }
         return selected;
+    }
+
+    public StoredHolds getHolds() {
+        return holds;
     }
 
     Optional<LogEvent> findLastFaultEvent() {

@@ -19,7 +19,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -85,7 +84,7 @@ public final class WireProducer {
     private final List<Partition> partitions;
     private final Map<Integer, NodeConnection> connectionsByBrokerId = new TreeMap<>();
     private Limits limits = Limits.NONE;
-    private LongSupplier timestampAgeMs = () -> 0;
+    private long timestampAgeMs;
     private long requestCount;
     private int eventCount;
     private boolean ended;
@@ -153,7 +152,7 @@ public final class WireProducer {
     }
 
     /** The application sets each record's Kafka timestamp {@code ageMs} in the past. Its event time stays current. */
-    public void setTimestampAge(LongSupplier ageMs) {
+    public void setTimestampAgeMs(long ageMs) {
         timestampAgeMs = ageMs;
     }
 
@@ -216,7 +215,7 @@ public final class WireProducer {
             partition.eventIds.add(eventId);
             String value = "{\"event_id\":\"%s\",\"event_time\":%d}"
                     .formatted(eventId, nowMs - simulator.getRandom().nextInt(MAX_DISORDER_MS));
-            partition.batches.getLast().records.add(new SimpleRecord(nowMs - timestampAgeMs.getAsLong(), value.getBytes(UTF_8)));
+            partition.batches.getLast().records.add(new SimpleRecord(nowMs - timestampAgeMs, value.getBytes(UTF_8)));
         }
         simulator.scheduleAction(Duration.ofMillis(LINGER_MS), this::sendBatches);
         simulator.scheduleAction(
