@@ -52,6 +52,15 @@ final class EventTimeWindow {
         return medianMs;
     }
 
+    /** Whether at least a quarter of the times, and two, are over {@code toleranceMs} before the time that arrived before them. */
+    boolean isUnordered(long toleranceMs) {
+        int descentCount = 0;
+        for (int index = 1; index < getCount(); index++) {
+            descentCount += getTimeMs(index) < getTimeMs(index - 1) - toleranceMs ? 1 : 0;
+        }
+        return descentCount >= Math.max(2, getCount() / 4);
+    }
+
     /** Both bounds are exclusive. */
     boolean hasTimeBetween(long lowerMs, long upperMs) {
         return countTimesFrom(lowerMs + 1) > countTimesFrom(upperMs);

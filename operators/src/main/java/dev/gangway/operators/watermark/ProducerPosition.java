@@ -50,6 +50,11 @@ final class ProducerPosition {
         return window.getCount();
     }
 
+    /** Whether those records are too unordered for a backlog, which a client sends in the order of its creation. */
+    boolean isUnordered(long maxAgeMs) {
+        return window.isUnordered(maxAgeMs);
+    }
+
     void resetPosition() {
         window.clearTimes();
         confirmedMs = NONE;

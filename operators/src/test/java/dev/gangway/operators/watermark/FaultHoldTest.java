@@ -355,6 +355,21 @@ class FaultHoldTest extends PartitionDriver {
         assertThat(lateCount).isZero();
     }
 
+    /** Its events are 0 to 8 s old, so it never becomes current. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void producerOfUnorderedEventsHasNoLongGapsAfterAColdStart(long seed) {
+        Random random = new Random(seed);
+        startBehind(600, 1);
+        long endMs = nowMs + 30_000;
+        while (nowMs < endMs) {
+            advanceTime(1 + (long) (400 * random.nextExponential()));
+            appendEvents(nowMs - random.nextInt(8_000));
+        }
+        advanceTime(1_001);
+        assertFollowsClock();
+    }
+
     /** With few records it may be idle, so only the cold start holds. */
     @ParameterizedTest
     @CsvSource({"600, 10, 4900", "600, 7, 2000", "1900, 10, 12000"})
