@@ -649,6 +649,26 @@ class ProducerFailoverTest {
         assertThat(isSilentAt(16_000)).isTrue();
     }
 
+    /** The second producer is only in the roster of the former process. */
+    @ParameterizedTest(name = "bootMs={0}")
+    @ValueSource(longs = {350, 400, 1_000})
+    void silenceOfAHostThatRebootsBeforeTheFailoverEndsOnceItsProducersHaveLeft(long bootMs) {
+        Producer first = startProducer(1, REDIRECTED, true, LIVE_PARTITION, MOVED_PARTITION);
+        Producer second = startProducer(2, REDIRECTED, true, MOVED_PARTITION);
+        failureMs = getTimeMs();
+        cluster.getHost("log1").cutPower();
+        cluster.runForMs(bootMs);
+        cluster.getHost("log1").restartProcess();
+        cluster.getCoordinator().appointLeader(2, successor);
+        assertThat(isSilentAt(5_000)).isTrue();
+
+        first.sendBatch(MOVED_PARTITION);
+        assertThat(isSilentAt(8_000)).isTrue();
+        second.sendBatch(MOVED_PARTITION);
+
+        assertThat(isSilentAt(9_000)).isFalse();
+    }
+
     private Set<String> getUnusableNodeIds() {
         return cluster.awaitResult(
                 callback -> cluster.callService("log0", service -> callback.accept(service.getUnusableNodeIds())));

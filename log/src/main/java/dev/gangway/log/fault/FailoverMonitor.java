@@ -2,6 +2,7 @@ package dev.gangway.log.fault;
 
 import static dev.gangway.log.fault.FaultDetector.NO_SILENCE;
 
+import dev.gangway.log.fault.TopicSilences.ReportedRoster;
 import dev.gangway.log.fault.TopicSilences.Silence;
 import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.log.replication.LocalNode;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -246,7 +248,18 @@ public final class FailoverMonitor {
 
     /** The silent process of {@code nodeId} is gone, and no node saw it close its connections. */
     void recordFormerProcess(String nodeId, long silenceMs) {
-        topicsById.values().forEach(topic -> trackSilence(topic, nodeId, silenceMs).isFormer = true);
+        PeerPresence peer = Objects.requireNonNull(peersById.get(nodeId));
+        for (Topic topic : topicsById.values()) {
+            Silence silence = trackSilence(topic, nodeId, silenceMs);
+            silence.isFormer = true;
+            if (silence.formerRoster == null) {
+                silence.formerRoster = getRoster(topic, peer);
+            }
+        }
+    }
+
+    private static ReportedRoster getRoster(Topic topic, PeerPresence peer) {
+        return new ReportedRoster(peer.rostersByTopicId.get(topic.info.id()), peer.rosterTimeMs, peer.silence.hasClosed());
     }
 
     /** The clients of the process that fell silent at {@code startMs} get a close after all. */
@@ -363,19 +376,21 @@ public final class FailoverMonitor {
         }
     }
 
-    /** New evidence needs redirects, and the rosters of all peers. */
+    /** New evidence needs redirects, and the rosters of all peers. The node's host may already have rebooted. */
     private void beginFailover(Topic topic, Silence silence) {
         ProducerFailover inherited = silence.failover;
         PeerPresence silentPeer = peersById.get(silence.nodeId);
-        if (silentPeer == null || (inherited == null && !(silence.isOngoing && isRedirected(silence.nodeId)))) {
+        if (silentPeer == null || (inherited == null && !isRedirected(silence.nodeId))) {
             return;
         }
+        ReportedRoster silentRoster = silence.formerRoster != null ? silence.formerRoster : getRoster(topic, silentPeer);
         List<Map.Entry<NodeReport.Roster, Long>> rosters = new ArrayList<>();
         long rosterTimeMs = silence.startMs;
         for (Map.Entry<String, PeerPresence> entry : peersById.entrySet()) {
             PeerPresence peer = entry.getValue();
             Silence other = topic.silences.findLatest(entry.getKey());
-            if (peer.silence.hasClosed()) {
+            ReportedRoster reported = peer == silentPeer ? silentRoster : getRoster(topic, peer);
+            if (reported.hasClosed()) {
                 continue;
             }
             long neededMs = silence.startMs;
@@ -385,17 +400,16 @@ public final class FailoverMonitor {
                 }
                 neededMs = Math.min(neededMs, other.startMs);
             }
-            if (peer.rosterTimeMs < neededMs - MAX_ROSTER_AGE_MS && (inherited == null || peer != silentPeer)) {
+            if (reported.timeMs() < neededMs - MAX_ROSTER_AGE_MS && (inherited == null || peer != silentPeer)) {
                 return;
             }
-            NodeReport.Roster roster = peer.rostersByTopicId.get(topic.info.id());
-            if (roster != null) {
-                rosters.add(Map.entry(roster, peer.rosterTimeMs));
-                rosterTimeMs = Math.min(rosterTimeMs, peer.rosterTimeMs);
+            if (reported.roster() != null) {
+                rosters.add(Map.entry(reported.roster(), reported.timeMs()));
+                rosterTimeMs = Math.min(rosterTimeMs, reported.timeMs());
             }
         }
         ProducerFailover failover =
-                inherited != null ? inherited : createFailover(topic, silence, silentPeer, rosterTimeMs);
+                inherited != null ? inherited : createFailover(topic, silence, silentRoster, rosterTimeMs);
         failover.restartWaits(silence.startMs);
         long nowMs = clockMs.getAsLong();
         boolean isVersion8 = node.getTopology().supportsVersion(VersionRange.VERSION_8);
@@ -406,15 +420,14 @@ public final class FailoverMonitor {
         silence.hasLedSince = false;
     }
 
-    private ProducerFailover createFailover(Topic topic, Silence silence, PeerPresence peer, long rosterTimeMs) {
+    private ProducerFailover createFailover(Topic topic, Silence silence, ReportedRoster silentRoster, long rosterTimeMs) {
         ProducerFailover failover = new ProducerFailover(silence.startMs);
         topic.roster
                 .findSteadyConnectionIds(silence.startMs - MAX_ROSTER_AGE_MS)
                 .forEach(failover::addSteadyConnection);
         topic.roster.findSpreadConnectionIds(rosterTimeMs).forEach(failover::addSpreadConnection);
-        NodeReport.Roster roster = peer.rostersByTopicId.get(topic.info.id());
-        if (roster != null && !peer.silence.hasClosed()) {
-            failover.expectAnonymousProducers(roster);
+        if (silentRoster.roster() != null && !silentRoster.hasClosed()) {
+            failover.expectAnonymousProducers(silentRoster.roster());
         }
         // The metadata of a client may name the node as the leader of these partitions.
         long lastEndMs = Long.MIN_VALUE;
@@ -428,7 +441,7 @@ public final class FailoverMonitor {
             }
         }
         // A client refreshes its metadata when a connection closes.
-        if (lastEndMs == Long.MIN_VALUE || (peer.silence.hasClosed() && lastEndMs < silence.startMs)) {
+        if (lastEndMs == Long.MIN_VALUE || (silentRoster.hasClosed() && lastEndMs < silence.startMs)) {
             failover.markUnused();
         }
         return failover;

@@ -16,6 +16,9 @@ final class TopicSilences {
     /** Oldest first. A node has several only if the earlier ones are of former processes. */
     private final List<Silence> silences = new ArrayList<>();
 
+    /** {@code roster} is null if the topic had no producer on the peer at {@code timeMs}. */
+    record ReportedRoster(NodeReport.@Nullable Roster roster, long timeMs, boolean hasClosed) {}
+
     static final class Silence {
         final String nodeId;
         final long startMs;
@@ -35,6 +38,10 @@ final class TopicSilences {
 
         /** Whether its process is gone without a close, so that the silence continues for its clients. */
         boolean isFormer;
+
+        /** The last report of that process, which those of the next one replace in its {@link PeerPresence}. */
+        @Nullable
+        ReportedRoster formerRoster;
 
         boolean haveProducersLeft;
 
