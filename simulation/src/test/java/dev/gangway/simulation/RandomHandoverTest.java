@@ -13,6 +13,7 @@ import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.client.WireProducer;
 import dev.gangway.simulation.client.WireProducer.Kind;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +71,19 @@ class RandomHandoverTest {
         assertThat(scenario.fixture.measureStallMs(3_500, 10)).isLessThanOrEqualTo(maxStallMs);
         assertThat(scenario.producers).allMatch(producer -> producer.usesCurrentLeaders(drainMs));
         scenario.checkRecords(true);
+    }
+
+    @Test
+    void directBatchDoesNotOvertakeOneBehindAMetadataRequest() throws Exception {
+        Scenario scenario = new Scenario(new RecoveryFixture(3), List.of(Kind.LIBRDKAFKA_WITHOUT_ID), true);
+
+        scenario.producers.forEach(WireProducer::enableMetadataRequests);
+        scenario.fixture.simulator.runFor(Duration.ofMillis(50));
+        scenario.drainLeader();
+        scenario.fixture.simulator.runFor(Duration.ofMillis(300));
+
+        scenario.checkRecords(false);
+        KnownIssue.expectFailure("handover-order", "p1-", () -> scenario.checkRecords(true));
     }
 
     @Test

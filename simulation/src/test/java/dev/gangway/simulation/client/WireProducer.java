@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ResponseHeaderData;
@@ -87,6 +88,7 @@ public final class WireProducer {
     private long timestampAgeMs;
     private long requestCount;
     private int eventCount;
+    private int metadataBrokerId = -1;
     private boolean ended;
 
     private static final class Partition {
@@ -154,6 +156,11 @@ public final class WireProducer {
     /** The application sets each record's Kafka timestamp {@code ageMs} in the past. Its event time stays current. */
     public void setTimestampAgeMs(long ageMs) {
         timestampAgeMs = ageMs;
+    }
+
+    /** A Metadata request follows each produce request to the present leader of partition 0. A node runs it alone. */
+    public void enableMetadataRequests() {
+        metadataBrokerId = partitions.get(0).leaderId;
     }
 
     public Kind getKind() {
@@ -334,6 +341,10 @@ public final class WireProducer {
                 simulator.scheduleAction(
                         Duration.ofMillis(limits.requestTimeoutMs()), () -> expireRequest(requestIndex));
             }
+            if (brokerId == metadataBrokerId) {
+                requests.add(List.of());
+                sendRequest(new MetadataRequestData(), (short) 12);
+            }
             return true;
         }
 
@@ -360,14 +371,18 @@ public final class WireProducer {
         }
 
         private void handleResponse(ByteBuffer response) {
+            responseCount++;
+            List<Batch> batches = requests.remove();
+            if (batches.isEmpty()) {
+                return;
+            }
             ByteBufferAccessor input = new ByteBufferAccessor(response);
             new ResponseHeaderData().read(input, ApiKeys.PRODUCE.responseHeaderVersion(kind.version));
             var results = new ProduceResponseData(input, kind.version)
                     .responses().stream()
                             .flatMap(topic -> topic.partitionResponses().stream())
                             .iterator();
-            responseCount++;
-            for (Batch batch : requests.remove()) {
+            for (Batch batch : batches) {
                 ProduceResponseData.PartitionProduceResponse result = results.next();
                 Errors error = Errors.forCode(result.errorCode());
                 boolean succeeded = error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER;
