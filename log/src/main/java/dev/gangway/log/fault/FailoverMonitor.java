@@ -259,7 +259,8 @@ public final class FailoverMonitor {
     }
 
     private static ReportedRoster getRoster(Topic topic, PeerPresence peer) {
-        return new ReportedRoster(peer.rostersByTopicId.get(topic.info.id()), peer.rosterTimeMs, peer.silence.hasClosed());
+        return new ReportedRoster(
+                peer.rostersByTopicId.get(topic.info.id()), peer.rosterTimeMs, peer.silence.hasClosed());
     }
 
     /** The clients of the process that fell silent at {@code startMs} get a close after all. */
@@ -383,7 +384,8 @@ public final class FailoverMonitor {
         if (silentPeer == null || (inherited == null && !isRedirected(silence.nodeId))) {
             return;
         }
-        ReportedRoster silentRoster = silence.formerRoster != null ? silence.formerRoster : getRoster(topic, silentPeer);
+        ReportedRoster silentRoster =
+                silence.formerRoster != null ? silence.formerRoster : getRoster(topic, silentPeer);
         List<Map.Entry<NodeReport.Roster, Long>> rosters = new ArrayList<>();
         long rosterTimeMs = silence.startMs;
         for (Map.Entry<String, PeerPresence> entry : peersById.entrySet()) {
@@ -420,7 +422,8 @@ public final class FailoverMonitor {
         silence.hasLedSince = false;
     }
 
-    private ProducerFailover createFailover(Topic topic, Silence silence, ReportedRoster silentRoster, long rosterTimeMs) {
+    private ProducerFailover createFailover(
+            Topic topic, Silence silence, ReportedRoster silentRoster, long rosterTimeMs) {
         ProducerFailover failover = new ProducerFailover(silence.startMs);
         topic.roster
                 .findSteadyConnectionIds(silence.startMs - MAX_ROSTER_AGE_MS)

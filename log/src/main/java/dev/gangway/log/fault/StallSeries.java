@@ -73,7 +73,8 @@ final class StallSeries {
                 || topic.hasOccurredSince(Fault.REFUSAL, sinceMs)) {
             long clockMs = logClockMs.getAsLong();
             ShardIndex index = store.getIndex();
-            long storedAgeMs = clockMs - index.getHolds().findStartMs(Math.min(index.getClockMs(), clockMs - unavailableMs));
+            long storedAgeMs =
+                    clockMs - index.getHolds().findStartMs(Math.min(index.getClockMs(), clockMs - unavailableMs));
             return Math.min(Math.max(ageMs, storedAgeMs) + RefusalAges.RETRY_PERIOD_MS, FaultReport.MAX_REFUSED_AGE_MS);
         }
         return ageMs;
