@@ -86,6 +86,20 @@ class RandomHandoverTest {
         KnownIssue.expectFailure("handover-order", "p1-", () -> scenario.checkRecords(true));
     }
 
+    /** The leader refuses batches until its next commit, and then accepts the producer's later ones before their retries. */
+    @Test
+    void overtakenRetriesOfASteadyProducerAreNotLate() {
+        RecoveryFixture fixture = new RecoveryFixture(3);
+        Scenario scenario = new Scenario(fixture, List.of(Kind.LIBRDKAFKA_WITHOUT_ID), true);
+        List<SimulatedHost> hosts = fixture.cluster.getLogNodes().subList(0, 2);
+
+        hosts.forEach(host -> host.getDisk().setLatency(Duration.ofMillis(100), Duration.ofMillis(100)));
+        fixture.runForSeconds(5);
+        hosts.forEach(host -> host.getDisk().setLatency(Duration.ofNanos(20_000), Duration.ofNanos(200_000)));
+
+        scenario.checkRecords(false);
+    }
+
     @Test
     void nothingIsForwardedBeforeTheFinalization() {
         Scenario scenario = new Scenario(RecoveryFixture.createBeforeFinalization(3, 1), List.of(Kind.JAVA), false);

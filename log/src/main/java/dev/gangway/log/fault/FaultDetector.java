@@ -636,6 +636,14 @@ public final class FaultDetector {
         return getTopic(topicId).refusalAges.recordRefusal(connectionId, partition, getTimeMs());
     }
 
+    /**
+     * A client will retry a batch without a sequence, possibly after its later ones. So its position shows no reader what it still
+     * has to send, and the holds that are in effect must not end early for steady producers.
+     */
+    public void recordUnorderedRetry(int topicId) {
+        getTopic(topicId).extendIrregularPeriod(getTimeMs() + RefusalAges.RETRY_PERIOD_MS);
+    }
+
     /** This node has closed a connection at one of its limits. No reader may know its producer. */
     public void recordOverload(int topicId) {
         getTopic(topicId).overload.recordClose(getTimeMs());

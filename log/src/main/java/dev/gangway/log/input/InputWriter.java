@@ -255,7 +255,11 @@ public final class InputWriter {
         // Even without a batch, the entry carries the time that advanceClock has accounted for.
         leader.appendEntry(entry, timeMs, clientQueues.hasLimitedProducer(topicId) ? 0 : flushDelayNs);
         // A refusal waits too: a deposed leader lacks the batches that its successor has accepted.
+        boolean isIdempotent = batches.get(0).isIdempotent();
         leader.awaitCommit(committed -> {
+            if (!committed && !isIdempotent) {
+                services.faults().recordUnorderedRetry(topicId);
+            }
             producers.recordCommit(timeMs, clock.getTimeMs());
             answers.forEach(
                     answer -> answer.callback.accept(committed ? answer.result : createRefusal(Status.NOT_LEADER)));

@@ -3,6 +3,7 @@ package dev.gangway.log.node;
 import dev.gangway.log.fault.ClientQueue;
 import dev.gangway.log.fault.ProducerClient;
 import dev.gangway.log.memory.SharedBudget;
+import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
@@ -151,6 +152,11 @@ public interface PartitionService {
     }
 
     record ProducedBatch(int partition, ByteBuf data, Consumer<ProduceResult> callback) {
+        /** Only an idempotent producer is sure to retry a refused batch, and to keep the order of its records. */
+        public boolean isIdempotent() {
+            return ProducerTable.hasSequence(data, data.readerIndex());
+        }
+
         /** The timestamp of the first record. An application may set it to any value. */
         public long getCreationTimeMs() {
             return data.getLong(data.readerIndex() + RecordBatches.BASE_TIMESTAMP_OFFSET);

@@ -7,7 +7,6 @@ import dev.gangway.log.memory.SharedBudget;
 import dev.gangway.log.node.NodeServices;
 import dev.gangway.log.node.PartitionService;
 import dev.gangway.log.partition.BatchQuery;
-import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.log.partition.ShardIndex;
 import dev.gangway.log.partition.StoredBatch;
 import dev.gangway.log.partition.StoredBatchReader;
@@ -20,7 +19,6 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.Permissions;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
@@ -191,10 +189,8 @@ final class LocalPartitionService implements PartitionService {
         }
     }
 
-    /** Only an idempotent producer is sure to retry a refused batch, and to keep the order of its records. */
     private static boolean isIdempotent(List<ProducedBatch> batches) {
-        ByteBuf data = batches.get(0).data();
-        return ProducerTable.hasSequence(data, data.readerIndex());
+        return batches.get(0).isIdempotent();
     }
 
     @Override
