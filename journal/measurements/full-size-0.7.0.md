@@ -110,7 +110,9 @@ The new code's cold start was far worse. Its nodes were 30 s younger, and it res
 | all nodes are killed, and started 14 s later | a first row after 24 s, and caught up after **62 s**, both from the kill. No lookup was answered for 25 s | 152 s |
 | a stage is added | 1.1 s late, briefly | 2.5 s |
 
-The zone's cut came 30 s after the slow disk had ended, and the log reported shards without a majority for 13 s. We assume that the slow disk's replicas were still catching up; that was not traced.
+The zone's cut came 30 s after the slow disk had ended, and the log reported shards without a majority for 13 s. That was a second fault. The disk of `log-10`, in another zone, stalled by itself from about 4 s before the cut until 14 s after it: it was 100% busy with 2 to 5 writes per second, instead of 1,600.
+Three shards had one replica there and one in the zone, so no majority could sync. They served again in the 4 s in which that disk recovered.
+**Wrong guess:** that the slowed disk's replicas were still catching up. Its writes had returned to the usual rate 20 s before the cut.
 In all, log nodes were excluded 14 times.
 
 ## Pushing further

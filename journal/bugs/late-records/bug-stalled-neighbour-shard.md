@@ -26,8 +26,7 @@ Only the leader's `delayMs` changes, so formats and readers are the same, and 0.
 **Costs and limits.**
 
 - While a backlog meets slow commits, results wait for it, and up to `retry_timeout` longer.
-- A producer whose Kafka timestamps are always old looks like a backlog after a failover. While stalls then recur within 2.5 s, the watermark trails by that age, for up to 75 s. A real backlog has the same limit.
-  In the simulation, with timestamps 60 s old, producers that are not steady and syncs of 60 ms after a stall of 3 s, the watermark stood for 43 to 53 s. With current timestamps, or after a stall of 100 ms, it trailed by up to 1.3 s. No test keeps this.
+- A real backlog holds for up to 75 s. Old Kafka timestamps [looked like one](bug-old-timestamps-stop-results.md).
 - The next leader of a planned move does not know the previous one's series of stalls.
 - Below five unanswered requests the read clock does not wait, so `max_out_of_orderness` must cover the first 40 ms for producers that are not steady.
 
@@ -40,6 +39,3 @@ Only the leader's `delayMs` changes, so formats and readers are the same, and 0.
 | fixed | 0 | 0 of 300 |
 
 Five cases of the grid and one seed are kept.
-
-**handover-tail.** Two cases of `RandomHandoverTest.drainDoesNotStallTheWatermark` pass before this fix and fail with it: old clients stall for 700 ms, where the limit is 600, and a producer without an id has not moved all its partitions after 3.5 s.
-Neither was traced. Late records are worse, so the fix stays. Both are expected failures with unchanged limits, and still check their records.
