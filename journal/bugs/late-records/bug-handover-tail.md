@@ -24,5 +24,5 @@ The test keeps its limits and its seed, and exempts only librdkafka's partitions
 A model tester saw producers at 7 to 10 records/s hold results for 8 to 15 s as `steady_producer`. That is the first cause at a larger scale: a backlog's timeout stands still during the next fault's hold, which may block the rest of it.
 Status gave such a hold the wrong name, and now says `backlog`.
 
-It is no regression. In five drains, each followed by a kill and a restart, the longest lags of three such loads were 7.2 to 7.7 s with `510f43a3`, 7.5 to 8.3 s with `97c46035`, and 6.7 to 7.8 s with 0.6.0, in one run each.
+It is no regression. In five drains, each followed by a kill and a restart, the longest lags of three such loads were 7.0 to 7.7 s with `510f43a3`, 7.5 to 8.3 s with `97c46035`, and 6.7 to 7.8 s with 0.6.0, in one run each.
 Six plain drains on idle cores stayed below 1.5 s. The rule stays, since one prompt record does not prove that a backlog has ended.
