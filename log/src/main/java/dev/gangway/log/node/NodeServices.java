@@ -70,9 +70,6 @@ public record NodeServices(
         for (ProducedBatch batch : batches) {
             ageMs = Math.max(ageMs, faults.recordRefusedBatch(topicId, connectionId, batch.partition()));
             ageMs = Math.max(ageMs, nowMs - Math.max(0, batch.getCreationTimeMs()));
-            if (!batch.isIdempotent()) {
-                faults.recordUnorderedRetry(topicId);
-            }
         }
         boolean noSpace = status == Status.NO_SPACE || status == Status.NO_MEMORY;
         sendRefusal(new NodeReport.Refusal(topicId, noSpace, Math.min(ageMs, maxAgeMs)));

@@ -218,6 +218,10 @@ final class Shard implements BudgetedShard {
     }
 
     void refuseBatches(long connectionId, int topicId, List<ProducedBatch> batches, Status status) {
+        // At another leader, the retry has another connection, which no reader takes for a steady producer.
+        if (inputWriter != null && !batches.get(0).isIdempotent()) {
+            services.faults().recordUnorderedRetry(topicId);
+        }
         services.refuseBatches(connectionId, topicId, batches, status);
         if (inputWriter != null) {
             inputWriter.getSequenceGaps().forgetRefusals();
