@@ -20,6 +20,7 @@ import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.testsupport.KnownIssue;
+import dev.gangway.simulatedruntime.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -278,6 +279,27 @@ class FaultEventsTest {
         cluster.getHost("log1").killProcess();
 
         assertThat(getLast(pollReports(1_000)).ongoing()).isEmpty();
+    }
+
+    /** As during the TLS handshake of a cold process, the host accepts connections, and their first bytes stay pending. */
+    @Test
+    void slowHandshakeOfARestartedNodeIsNoSilence() {
+        SimulatedNetwork network = cluster.getSimulator().getNetwork();
+        cluster.getHost("log1").killProcess();
+        pollReports(3_000);
+        network.setSocketBufferBytes(0);
+        network.setLatency(Duration.ofMillis(30), Duration.ofMillis(30));
+
+        cluster.getHost("log1").restartProcess();
+        long endNs = cluster.getSimulator().getElapsedNs() + Duration.ofMillis(300).toNanos();
+        while (cluster.getSimulator().getElapsedNs() < endNs) {
+            for (String nodeId : List.of("log0", "log2")) {
+                network.stallConnections(cluster.getHost(nodeId), cluster.getHost("log1"), Duration.ofMillis(700));
+            }
+            cluster.getSimulator().runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(collectFaults(pollReports(1_000))).doesNotContain(SILENT_NODE);
     }
 
     /** The peers replace their connections every 1.5 s, so some kills find none that carries pings. */

@@ -26,6 +26,18 @@ final class PeerConnection implements Connection.Listener {
     /** Whether the peer's host has accepted the connection, which it also does for a paused process. */
     private boolean established;
 
+    /** Whether the peer's host has refused a connection since the peer's last message. */
+    private boolean refused;
+
+    /** Of the current connection. With TLS, {@link #established} also needs the handshake, which a starting process delays. */
+    private ProbeState probeState = ProbeState.NOT_SENT;
+
+    private enum ProbeState {
+        NOT_SENT,
+        SENT,
+        ACCEPTED
+    }
+
     private long slowReconnectIntervalMs = SLOW_RECONNECT_INTERVAL_MS;
 
     interface Listener {
@@ -76,6 +88,7 @@ final class PeerConnection implements Connection.Listener {
         if (address != null) {
             connectedAddress = address;
             connectNs = node.getNanoTime();
+            probeState = ProbeState.NOT_SENT;
             connection = node.getEnvironment().network().connect(address, this);
             connection.sendFrame(LogRequest.CODEC.encodeMessage(
                     node.getAllocator(), new LogRequest.Hello(node.getTopology().clusterId(), peerId)));
@@ -108,7 +121,18 @@ final class PeerConnection implements Connection.Listener {
 
     /** For how long the peer's host has neither accepted nor refused the current connection, or 0. */
     long getConnectingMs() {
-        return connection == null || established ? 0 : node.getElapsedMs(connectNs);
+        return connection == null || established || probeState == ProbeState.ACCEPTED ? 0 : node.getElapsedMs(connectNs);
+    }
+
+    /** Finds out, once for each connection, whether a host that has refused earlier ones accepts them again. */
+    void probeHost() {
+        if (refused && probeState == ProbeState.NOT_SENT && connectedAddress != null) {
+            probeState = ProbeState.SENT;
+            long probedConnectNs = connectNs;
+            node.getEnvironment().network().probeAddress(connectedAddress, () -> {
+                probeState = connectNs == probedConnectNs ? ProbeState.ACCEPTED : probeState;
+            });
+        }
     }
 
     /** The next {@link #maintainConnection} connects again. */
@@ -122,6 +146,7 @@ final class PeerConnection implements Connection.Listener {
     @Override
     public void onFrame(ByteBuf frame) {
         established = true;
+        refused = false;
         lastMessageNs = node.getNanoTime();
         listener.onMessage(PeerMessage.CODEC.decodeMessage(frame), frame);
     }
@@ -137,6 +162,7 @@ final class PeerConnection implements Connection.Listener {
 
     @Override
     public void onRefusal() {
+        refused = true;
         handleDisconnect();
         listener.onPeerEnd(true);
     }

@@ -163,6 +163,9 @@ public final class PeerMonitor {
 
     private void sendPing(Peer peer) {
         peer.connection.maintainConnection();
+        if (peer.connection.getConnectingMs() > UNANSWERED_MS) {
+            peer.connection.probeHost();
+        }
         if (peer.connection.getConnectingMs() > CONNECT_TIMEOUT_MS) {
             connectTimeoutListener.accept(peer.id);
         }
