@@ -19,8 +19,8 @@ import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.simulatedruntime.SimulatedHost;
-import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.simulatedruntime.SimulatedNetwork;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -291,7 +291,8 @@ class FaultEventsTest {
         network.setLatency(Duration.ofMillis(30), Duration.ofMillis(30));
 
         cluster.getHost("log1").restartProcess();
-        long endNs = cluster.getSimulator().getElapsedNs() + Duration.ofMillis(300).toNanos();
+        long endNs =
+                cluster.getSimulator().getElapsedNs() + Duration.ofMillis(300).toNanos();
         while (cluster.getSimulator().getElapsedNs() < endNs) {
             for (String nodeId : List.of("log0", "log2")) {
                 network.stallConnections(cluster.getHost(nodeId), cluster.getHost("log1"), Duration.ofMillis(700));

@@ -121,7 +121,9 @@ final class PeerConnection implements Connection.Listener {
 
     /** For how long the peer's host has neither accepted nor refused the current connection, or 0. */
     long getConnectingMs() {
-        return connection == null || established || probeState == ProbeState.ACCEPTED ? 0 : node.getElapsedMs(connectNs);
+        return connection == null || established || probeState == ProbeState.ACCEPTED
+                ? 0
+                : node.getElapsedMs(connectNs);
     }
 
     /** Finds out, once for each connection, whether a host that has refused earlier ones accepts them again. */

@@ -1,4 +1,4 @@
-# tls-reboot-waits-75s: with TLS, a host's return began a second silence
+# tls-reboot-repeats-hold: with TLS, a host's return began a second silence
 
 **Found by** a model tester. When a log host booted after a power loss, results stalled again, for 34 to 77 s. Without TLS that took 3.5 s. Release 0.6.0 has it too.
 
