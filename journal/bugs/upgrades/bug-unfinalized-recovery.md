@@ -1,4 +1,4 @@
-# unfinalized-recovery: six fixes apply only after `cluster finalize-upgrade` (open)
+# unfinalized-recovery: seven fixes apply only after `cluster finalize-upgrade` (open)
 
 **Found by** the models that wrote those fixes.
 
@@ -12,6 +12,7 @@
 | a reader forgets the gap before an added topic's first row | [reader-ignores-writer-gap](../job-updates/bug-reader-ignores-writer-gap.md) | `DiscardedStateTest.readerLacksTheRowsThatItsWriterHasSkipped` |
 | a cancellation drops the open round of corrections | [cancel-drops-corrections](../job-updates/bug-cancel-drops-corrections.md) | `CoarseSlideTest.cancellationBeforeTheFinalizationWritesTheCorrectionsOfTheOpenRound` |
 | lookups fail for up to a slide after a start | [coarse-slide-update-stops-lookups](../lookups/bug-coarse-slide-update-stops-lookups.md) | `CoarseSlideTest.lastWindowIsAnsweredAfterALatestStart` |
+| a paused or cut-off worker that is removed after a change of the active coordinator returns as active | [removed-worker-without-session](../coordinator/bug-removed-worker-without-session.md) | none |
 
 **Cause.** Each fix needs a field that release 0.6.0 cannot read; see [version 8](../../decisions/version-8.md).
 
