@@ -10,7 +10,7 @@
 For such input, both suspensions now begin at the last event of the partition that is furthest behind.
 
 **upgraded-continuation.** A job that 0.6.0 has continued has no suspension, and its changelogs lack the windows that corrections need. `ContinuationRepair` stores the suspension and rebuilds the state, also in its readers after the finalization.
-It needs the input, and an end that is over 5 minutes ahead: a job that passed the end before the repair's fence would mix the corrections of both limits. `ContinuationRecountTest` has the repair, and the expected failure of a nearer end.
+See [upgraded-continuation](bug-upgraded-continuation.md).
 
 **Not fixed: the delay.** No stage writes a row until that end.
 
@@ -22,6 +22,3 @@ It needs the input, and an end that is over 5 minutes ahead: a job that passed t
 | start the coarse stage as a bootstrap with its own, later watermark | not built, and the most promising. Those events would be late in the bootstrap alone. But a bootstrap shares its parent's limits and exceptions, and it deduplicates by its own effective times, so it could select other copies |
 
 **Test.** `ContinuationRecountTest` failed in 7 of 8 seeds, and passes 40. `ContinuedBackfillLossTest` had asserted the loss: with a short retention it expected `not corrected` and fewer windows. It now expects all 45 windows in every case.
-
-**Built and removed.** `835cd308` repaired a continuation of 0.6.0 at a switch, without the lead of 5 minutes. Seeds 4 and 8 of `eventsWithinTheDisorderAreCountedInEveryReader`, which run before the finalization, then failed; seed 8 had records up to 24 s late and not corrected.
-The cause was not traced. That part was removed, and the expected failure of upgraded-continuation is back.

@@ -366,7 +366,11 @@ class ContinuationRecountTest {
     }
 
     private static JobSpec createReader(String name, JobSpec writer) {
-        JobSpec reader = createJob(name, CARDS.replaceOutputTopic(name + "-cards"));
+        return createReader(name, writer, CARDS.replaceOutputTopic(name + "-cards"));
+    }
+
+    private static JobSpec createReader(String name, JobSpec writer, JobSpec.Window window) {
+        JobSpec reader = createJob(name, window);
         return reader.replaceSource(new SourceBuilder(reader.source())
                 .setTopic(writer.name() + "-unique")
                 .buildSource());
@@ -447,9 +451,32 @@ class ContinuationRecountTest {
         assertExactResults(reader);
     }
 
-    /** The repair needs a wait of 5 minutes. */
+    /** Both jobs' rows end over 5 minutes ahead, the writer's last. The reader has stored both suspensions as one list of former values. */
     @Test
-    void continuationOfAnEarlierReleaseCountsPromptEvents() throws Exception {
+    void continuedReaderKeepsTheSuspensionOfItsWriterBeforeTheFinalization() throws Exception {
+        startBeforeFinalization();
+        JobSpec writer = createJob("job", createCoarseWindow(420, 60, JobSpec.Emit.EVERY_WINDOW));
+        JobSpec reader = createReader(
+                "reader", writer, createCoarseWindow(360, 60, JobSpec.Emit.EVERY_WINDOW).replaceOutputTopic("reader-merchants"));
+        base.runForSeconds(61 - (int) (fixture.getTimeMs() / 1_000 % 60));
+        sendEvents(new Random(1), 3);
+        finishBackfill(writer);
+        fixture.updateJob(writer);
+        finishBackfill(reader);
+        fixture.updateJob(reader);
+        sendEvents(new Random(2), 5);
+        base.runForSeconds(480);
+
+        assertExactResults(reader);
+    }
+
+    /** The rows end 15 to 20 s after the continuation. */
+    @ParameterizedTest(name = "delaySeconds={0} isFinalized={1}")
+    @CsvSource({"0, true", "6, false", "13, true"})
+    void continuationOfAnEarlierReleaseCountsPromptEvents(long delaySeconds, boolean isFinalized) throws Exception {
+        if (!isFinalized) {
+            startBeforeFinalization();
+        }
         JobSpec job = CountingFixture.createJob(
                         "job",
                         null,
@@ -461,17 +488,42 @@ class ContinuationRecountTest {
         sendEvents(new Random(1), 1);
         finishBackfill(job);
         fixture.updateJob(job);
+        sendEvents(new Random(2), delaySeconds);
         FormerRules.redefineJob(
                 base.cluster.getConsensus(),
                 "job",
                 definition -> definition.replaceSpec(definition.spec().replaceCorrections(job.corrections())));
-        sendEvents(new Random(1), 25);
+        sendEvents(new Random(1), 25 - delaySeconds);
+        base.runForSeconds(25);
         fixture.stopSending("job");
 
+        assertThat(fixture.readRows("job-exceptions")).noneMatch(row -> row.contains("not corrected"));
+        assertExactResults(job);
+    }
+
+    /** A rebuild would lose the backfill's events, so the job keeps its state and its limits. */
+    @Test
+    void continuationOfAnEarlierReleaseWithDeletedInputCountsPromptEvents() throws Exception {
+        JobSpec job = createJob("job", CARDS, createCoarseWindow(60, 5, JobSpec.Emit.EVERY_WINDOW));
+        base.callAdmin((service, id) ->
+                service.alterTopic(new AdminRequest.AlterTopic(id, RecoveryFixture.TOPIC, 40_000L, null, null)));
+        sendEvents(new Random(1), 30);
+        finishBackfill(job);
+        fixture.updateJob(job);
+        sendEvents(new Random(2), 35);
+        FormerRules.redefineJob(
+                base.cluster.getConsensus(),
+                "job",
+                definition -> definition.replaceSpec(definition.spec().replaceCorrections(job.corrections())));
+        sendEvents(new Random(3), 30);
+        fixture.stopSending("job");
+
+        assertThat(base.getJob("job").coverage()).isEmpty();
+        List<String> exceptions = fixture.readRows("job-exceptions");
         KnownIssue.expectFailure(
                 "upgraded-continuation",
                 "not corrected",
-                () -> assertThat(fixture.readRows("job-exceptions")).noneMatch(row -> row.contains("not corrected")));
+                () -> assertThat(exceptions).noneMatch(row -> row.contains("not corrected")));
     }
 
     @Test

@@ -63,7 +63,7 @@ public final class ContinuationLimits {
     public static JobSpec addMissingSuspensions(Metadata metadata, Job job, long minEndMs) {
         JobSpec spec = job.spec();
         Long liveFromMs = getUpdates(spec).liveFromMs();
-        if (liveFromMs != null && liveFromMs > minEndMs && findSuspendedMaxLateness(spec) == null) {
+        if (liveFromMs != null && liveFromMs > minEndMs && lacksOwnSuspension(job, liveFromMs)) {
             spec = suspendMaxLateness(spec, findJumpStartMs(metadata, job, spec), liveFromMs);
         }
         if (metadata.getClusterVersion() < VersionRange.VERSION_8
@@ -74,6 +74,17 @@ public final class ContinuationLimits {
                 .filter(jump -> jump.toMs() > minEndMs)
                 .toList();
         return adoptJumps(metadata, spec, jumps);
+    }
+
+    /**
+     * Whether an earlier release has continued {@code job}. This one suspends {@code max_lateness} beyond every {@code liveFromMs} after the
+     * submission. {@link #adoptJumps} may have merged that suspension with those of the input, so only its end identifies it.
+     */
+    private static boolean lacksOwnSuspension(Job job, long liveFromMs) {
+        Corrections corrections = job.spec().corrections();
+        return corrections != null
+                && liveFromMs > job.submittedAtMs()
+                && corrections.formerMaxLateness().stream().allMatch(value -> value.untilMs() <= liveFromMs);
     }
 
     /** The windows of {@code job} up to the result may lack the events that its own or a writer's continuation makes late; or {@link Watermarks#MIN}. */

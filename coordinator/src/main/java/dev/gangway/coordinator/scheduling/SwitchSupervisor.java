@@ -22,6 +22,7 @@ import dev.gangway.coordinator.metadata.MetadataInvariants;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.shard.ShardHealth;
+import dev.gangway.coordinator.upgrade.ContinuationRepair;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -151,6 +152,11 @@ public final class SwitchSupervisor {
         if (pending == null) {
             return null;
         }
+        Consumer<Transaction> repair = ContinuationRepair.planRepairAtSwitch(store.getProposed(), health, job);
+        if (repair != null) {
+            return repair;
+        }
+
         long nowMs = clock.getWallClockMs();
         boolean timedOut = Math.abs(nowMs - pending.timeMs()) >= TIMEOUT_MS;
         Long endWatermark = job.fence().endWatermark();

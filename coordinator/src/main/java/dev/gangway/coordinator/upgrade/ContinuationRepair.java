@@ -4,6 +4,7 @@ import dev.gangway.coordinator.lifecycle.ContinuationLimits;
 import dev.gangway.coordinator.lifecycle.JobSwitches;
 import dev.gangway.coordinator.lifecycle.StageBootstraps;
 import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
@@ -24,7 +25,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Repairs the continued backfills of earlier releases: those without rows up to 0.5.0, and those without suspended limits up to 0.6.0. */
-final class ContinuationRepair {
+public final class ContinuationRepair {
     /** A job whose start is nearer is left alone, since it might write rows before the repair's fence arrives. */
     private static final long MIN_LEAD_MS = 300_000;
 
@@ -38,13 +39,34 @@ final class ContinuationRepair {
             return null;
         }
         Consumer<Transaction> repair = planMissingRows(metadata, health, job, timeMs);
-        return repair != null ? repair : planMissingSuspensions(metadata, health, job, timeMs);
+        // Only the fence of a switch shows whether the job has passed a jump, and keeps it from doing so.
+        return repair != null || planMissingSuspensions(metadata, health, job) == null
+                ? repair
+                : transaction -> JobSwitches.beginSwitch(
+                        transaction, job, null, "suspending the limits of a continuation", timeMs);
     }
 
-    /** No record has taken effect at the end of a jump that is ahead, so a new reading of the input changes no row. */
+    /** Returns the repair that replaces the end of the pending switch of {@code job}, or null. */
+    public static @Nullable Consumer<Transaction> planRepairAtSwitch(Metadata metadata, ShardHealth health, Job job) {
+        Fence.Switch pending = job.fence().pendingSwitch();
+        return pending != null
+                        && pending.stopState() == null
+                        && pending.definition().equals(job.definition())
+                ? planMissingSuspensions(metadata, health, job)
+                : null;
+    }
+
+    /** No record has taken effect at the end of a jump that no partition has passed, so a new reading of the input changes no row. */
     private static @Nullable Consumer<Transaction> planMissingSuspensions(
-            Metadata metadata, ShardHealth health, Job job, long timeMs) {
-        JobSpec spec = ContinuationLimits.addMissingSuspensions(metadata, job, timeMs + MIN_LEAD_MS);
+            Metadata metadata, ShardHealth health, Job job) {
+        Long endWatermark = job.fence().endWatermark();
+        if (endWatermark == null
+                || job.spec().source().mode() == JobSpec.Mode.BACKFILL
+                || job.spec().source().decoding().updates().awaitsLiveStart()) {
+            return null;
+        }
+        JobSpec spec = ContinuationLimits.addMissingSuspensions(
+                metadata, job, Math.max(endWatermark, job.findCommittedEpoch().watermark()) - 1);
         if (spec.equals(job.spec())) {
             return null;
         }
@@ -57,7 +79,12 @@ final class ContinuationRepair {
                         health,
                         job,
                         Math.max(readFromMs, Watermarks.MIN) - StageBootstraps.DELETION_MARGIN_MS)
-                ? transaction -> StateRebuild.rebuildState(transaction, job.replaceDefinition(definition))
+                ? transaction -> {
+                    transaction.addChange(new Change.FenceJob(job.id(), null));
+                    StateRebuild.rebuildState(
+                            transaction,
+                            transaction.getMetadata().getJob(job.id()).replaceDefinition(definition));
+                }
                 : null;
     }
 
