@@ -34,6 +34,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JobLifecycleTest {
     private static final long MAX_LATENESS_MS = 2_000;
@@ -199,6 +201,29 @@ class JobLifecycleTest {
         assertThat(job.reason()).contains(workerId, "state exceeds the memory limit");
         assertThat(cluster.workers.values()).noneMatch(FakeWorker::hasState);
         assertThat(cluster.changeJob("job", AdminService::resumeJob).attempt()).isEqualTo(2);
+    }
+
+    /** The canceled job is resumed for its corrections. The other one reaches the limit during that attempt or just after it. */
+    @ParameterizedTest(name = "hasEnded={0}")
+    @ValueSource(booleans = {false, true})
+    void memoryOfACanceledJobFailsNoOtherJob(boolean hasEnded) {
+        cluster.behavior.lateCount = 1;
+        cluster.submitJob("job", 2);
+        String workerId = cluster.submitJob("other", 2).workers().get(0);
+        cluster.runForMs(500);
+        cluster.changeJob("job", AdminService::suspendJob);
+        cluster.behavior.prepareDelayMs = 1_000;
+        var unused = cluster.getLeaderService().cancelJob(new AdminRequest.ChangeJob("cancel", "job"));
+        cluster.runForMs(hasEnded ? 2_000 : 100);
+        assertThat(cluster.getJob("job").state()).isEqualTo(hasEnded ? JobState.CANCELED : JobState.RECOVERING);
+
+        cluster.workers.get(workerId).exceedMemoryLimit("other");
+        JobStatus other = cluster.waitUntilRunning("other", status -> status.restartCount() == 1, 15);
+
+        assertThat(cluster.getJob("job").state()).isEqualTo(JobState.CANCELED);
+        cluster.workers.get(other.workers().get(0)).exceedMemoryLimit("other");
+        cluster.runForMs(1_000);
+        assertThat(cluster.getJob("other").state()).isEqualTo(JobState.FAILED);
     }
 
     @Test

@@ -54,7 +54,10 @@ class CoarseSlideTest {
         SUSPENDED_WITH_UPDATE,
         SUSPENDED_WITHOUT_STATE,
         UPDATING,
-        AWAITING_LOG
+        AWAITING_LOG,
+        AWAITING_WORKERS,
+        LOSING_WORKERS,
+        FAILED
     }
 
     private CountingFixture fixture = new CountingFixture(new RecoveryFixture(1, 1, 16));
@@ -275,6 +278,17 @@ class CoarseSlideTest {
         base.simulator.scheduleAction(Duration.ofMillis(durationMs), host::resumeProcess);
     }
 
+    private void stopWorkers(long durationMs) {
+        base.cluster.getWorkers().forEach(SimulatedHost::killProcess);
+        base.simulator.scheduleAction(
+                Duration.ofMillis(durationMs), () -> base.cluster.getWorkers().forEach(SimulatedHost::restartProcess));
+    }
+
+    private void failJobForMemory() {
+        base.cluster.setMemoryLimit(1 << 10);
+        fixture.waitForJob("job", status -> status.state() == JobState.FAILED);
+    }
+
     private void suspendJob() {
         base.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, "job")));
     }
@@ -315,6 +329,19 @@ class CoarseSlideTest {
                         service -> service.updateJob(new AdminRequest.UpdateJob("update", createJob(EARLIEST, -1))));
             }
             case AWAITING_LOG -> pauseHost(base.getLogNode(0), 6_000);
+            case AWAITING_WORKERS -> {
+                stopWorkers(6_000);
+                base.runForSeconds(2);
+            }
+            case LOSING_WORKERS -> {
+                base.cluster.getWorkers().forEach(SimulatedHost::pauseProcess);
+                base.simulator.scheduleAction(Duration.ofMillis(100), () -> stopWorkers(6_000));
+            }
+            case FAILED -> {
+                failJobForMemory();
+                base.cluster.setMemoryLimit(64 << 20);
+                base.runForSeconds(2);
+            }
         }
 
         assertThat(cancelJob().reason()).isEqualTo("canceled by the operator");
@@ -365,6 +392,15 @@ class CoarseSlideTest {
         suspendJob();
         base.cluster.getWorkers().forEach(SimulatedHost::killProcess);
         base.runForSeconds(2);
+
+        assertThat(cancelJob().reason()).contains(Instant.ofEpochMilli(windowEnd) + " on may not be corrected");
+        expectMissingCorrections("stopped-cancel");
+    }
+
+    @Test
+    void cancellationOfAJobThatFailsAgainNamesTheOpenRound() throws Exception {
+        long windowEnd = sendLateEvents();
+        failJobForMemory();
 
         assertThat(cancelJob().reason()).contains(Instant.ofEpochMilli(windowEnd) + " on may not be corrected");
         expectMissingCorrections("stopped-cancel");

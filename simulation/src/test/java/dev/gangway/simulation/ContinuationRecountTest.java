@@ -457,7 +457,9 @@ class ContinuationRecountTest {
         startBeforeFinalization();
         JobSpec writer = createJob("job", createCoarseWindow(420, 60, JobSpec.Emit.EVERY_WINDOW));
         JobSpec reader = createReader(
-                "reader", writer, createCoarseWindow(360, 60, JobSpec.Emit.EVERY_WINDOW).replaceOutputTopic("reader-merchants"));
+                "reader",
+                writer,
+                createCoarseWindow(360, 60, JobSpec.Emit.EVERY_WINDOW).replaceOutputTopic("reader-merchants"));
         base.runForSeconds(61 - (int) (fixture.getTimeMs() / 1_000 % 60));
         sendEvents(new Random(1), 3);
         finishBackfill(writer);

@@ -425,7 +425,7 @@ final class JobOperations {
     void cancelJob(Transaction transaction, String name) {
         if (requireJob(transaction.getMetadata(), name).state() != JobState.CANCELED) {
             Job job = requireUnendedJob(transaction.getMetadata(), name);
-            boolean resumes = canCloseRoundsAfterSuspension(transaction.getMetadata(), job);
+            boolean resumes = canResumeToCloseRounds(transaction.getMetadata(), job);
             if (resumes) {
                 JobTransitions.stopJob(transaction, job, JobState.WAITING_FOR_SLOTS, "writing its last corrections");
             }
@@ -438,9 +438,9 @@ final class JobOperations {
         }
     }
 
-    /** A {@code FAILED} job stays stopped: if it lacks memory, another attempt could fail the other jobs of its workers. */
-    private boolean canCloseRoundsAfterSuspension(Metadata metadata, Job job) {
-        if (job.state() != JobState.SUSPENDED
+    /** A suspended or {@code FAILED} job takes only free slots. No other job fails for lack of the memory that it takes. */
+    private boolean canResumeToCloseRounds(Metadata metadata, Job job) {
+        if (job.needsSlots()
                 || !JobTransitions.mayHaveOpenRound(metadata, job)
                 || !MetadataInvariants.listMissingReferences(metadata, job).isEmpty()) {
             return false;

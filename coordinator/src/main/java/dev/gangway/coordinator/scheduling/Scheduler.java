@@ -303,7 +303,7 @@ public final class Scheduler {
             if (copy.state().occupiesSlots() && !copy.awaitsFirstCopy()) {
                 Execution execution = executor.findExecution(copy);
                 failure = execution == null ? null : execution.getFailure();
-                if (failure == null || !failure.fatal() || lacksLostWorkers(copy)) {
+                if (failure == null || !failure.fatal() || lacksLostWorkers(copy) || lacksMemoryOfCanceledJob(copy)) {
                     return null;
                 }
             }
@@ -314,6 +314,23 @@ public final class Scheduler {
     private boolean lacksLostWorkers(Job copy) {
         return lostWorkers.explainsFailure(copy, executor.findExecution(copy))
                 || !listCopiesToSpread(copy).isEmpty();
+    }
+
+    /**
+     * Whether {@code copy}, which may be a bootstrap, has run out of memory while another job wrote its last corrections. That job may
+     * have been resumed only for them, and releases its memory within the cancellation's timeout.
+     */
+    boolean lacksMemoryOfCanceledJob(Job copy) {
+        Metadata metadata = store.getProposed();
+        return LostWorkers.isOutOfMemory(executor.findExecution(copy))
+                && metadata.getJobs().stream()
+                        .filter(other -> other.id() != copy.firstCopyId()
+                                && other.id() != copy.definition().parentId()
+                                && JobTransitions.mayHaveOpenRound(metadata, other))
+                        .anyMatch(other -> JobTransitions.closesRounds(metadata, other)
+                                || (other.state() == JobState.CANCELED
+                                        && other.attempt().number()
+                                                > copy.attempt().number()));
     }
 
     /** If {@code copy} has run out of memory, the copies of other jobs whose state could be spread over more workers. */

@@ -192,7 +192,9 @@ public final class SwitchSupervisor {
                                     && !lacksSpace(job)
                                     && StageBootstraps.describeFailure(store.getProposed(), job) == null
                                     && Math.abs(nowMs - pending.timeMs()) < CORRECTIONS_TIMEOUT_MS));
-            return ((reached || timedOut) && !awaitsCorrections) || !running
+            boolean awaitsSlots =
+                    awaitsCorrections && job.needsSlots() && JobTransitions.mayHaveOpenRound(store.getProposed(), job);
+            return ((reached || timedOut) && !awaitsCorrections) || (!running && !awaitsSlots)
                     ? transaction -> stopJob(transaction, job, pending, stopState, reached, hasClosedRounds)
                     : null;
         }
@@ -395,7 +397,7 @@ public final class SwitchSupervisor {
         }
         Execution execution = executor.findExecution(bootstrap);
         AttemptFailure failure = execution == null ? null : execution.getFailure();
-        if (failure != null && failure.fatal()) {
+        if (failure != null && failure.fatal() && !scheduler.lacksMemoryOfCanceledJob(bootstrap)) {
             LOG.warn("The added stages of job {} wait: {}", job.spec().name(), failure.cause());
             List<Job> reclaimableJobs = scheduler.listReclaimableJobs(failure);
             return transaction -> {
