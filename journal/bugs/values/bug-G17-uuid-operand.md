@@ -18,3 +18,7 @@ A model tester then found that the `previous` of a `SUBSTRING` had lost its type
 | replace the stage at the finalization, and compute it from retained input by the new rules | not built, and the only right one. It needs rules for each stage in the workers and in `verify`, and a replacement is refused while a job reads the topic or input is deleted |
 
 **Tests.** `ValueMeaningTest.avroUuidHasOneMeaningInEverySpelling` and `OperandRecountTest`.
+
+**Why no change of the spelling alone can fix it.** The state has only the substring. The first 8 characters of `{E621E1F8-...}` and of `{E621E1F9-...}` are one stored key, and two canonical ones.
+So no conversion of state gives the new rule's counts, at any switch time. Keeping the former rule for the windows that contain earlier records needs each record under both keys for one window size.
+That is a second stage with rules of its own, which is the last row of the table, and a new design.

@@ -35,7 +35,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ObjLongConsumer;
+import dev.gangway.protocol.cluster.TopicInfo;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.header.Header;
@@ -281,6 +284,55 @@ class ContinuationRecountTest {
         base.runForSeconds(25);
 
         assertThat(base.getJob("reference").totals().late()).isZero();
+        assertCorrectedCounts(job, false);
+    }
+
+    /** Only the shard of partition 0 is down. Partition 2 gets current events, so its last batch does not bound the outage. The backlog outlasts the wait. */
+    @ParameterizedTest(name = "backlogSeconds={0} stepMs={1}")
+    @CsvSource({"0, 100", "1, 100", "40, 40"})
+    void backlogOfOneShardIsCountedIfTheBackfillIsSubmittedDuringIt(int backlogSeconds, int stepMs)
+            throws Exception {
+        fixture = new CountingFixture(6);
+        base = fixture.base;
+        base.callAdmin((service, id) -> service.deleteTopic(new AdminRequest.DeleteTopic(id, RecoveryFixture.TOPIC)));
+        base.callAdmin((service, id) ->
+                service.createTopic(new AdminRequest.CreateTopic(id, RecoveryFixture.TOPIC, 4, null, null, null)));
+        JobSpec job = createJob("job", CARDS, createCoarseWindow(20, 5, JobSpec.Emit.EVERY_WINDOW));
+        fixture.submitJob(createJob("reference", CARDS.replaceOutputTopic("reference-cards")));
+        sendEvents(new Random(1), 5);
+        TopicInfo topic = base.cluster.getTopic(RecoveryFixture.TOPIC);
+        List<SimulatedHost> replicas = base.cluster.getLogNodes().stream()
+                .filter(host -> base.cluster.getShard(topic, 0).replicas().contains(host.getName())
+                        && !base.cluster.getShard(topic, 2).replicas().contains(host.getName()))
+                .toList();
+        assertThat(replicas).hasSizeGreaterThan(1);
+        AtomicInteger nextId = new AtomicInteger(1_000);
+        ObjLongConsumer<Integer> sendBatch = (partition, timeMs) -> {
+            byte[] value = CountingFixture.encodeEvent(new CountingFixture.Event(nextId.getAndIncrement(), partition, 0, timeMs));
+            fixture.appendValue(partition, value, value);
+        };
+        AtomicLong eventTimeMs = new AtomicLong(fixture.getTimeMs());
+        replicas.forEach(SimulatedHost::pauseProcess);
+        fixture.startSending(() -> sendBatch.accept(2, fixture.getTimeMs()));
+        base.runForSeconds(60);
+        replicas.forEach(SimulatedHost::resumeProcess);
+        Runnable sendBacklog = () -> fixture.startSending(() ->
+                sendBatch.accept(0, eventTimeMs.updateAndGet(timeMs -> Math.min(timeMs + stepMs, fixture.getTimeMs() - 5))));
+        if (backlogSeconds > 0) {
+            sendBacklog.run();
+            base.runForSeconds(backlogSeconds);
+        }
+
+        finishBackfill(job);
+        if (backlogSeconds == 0) {
+            sendBacklog.run();
+        }
+        fixture.updateJob(job);
+        base.runForSeconds(backlogSeconds + 35);
+        fixture.stopSending("job");
+        base.runForSeconds(25);
+
+        assertThat(fixture.readRows("reference-exceptions")).noneMatch(row -> row.contains("late") || row.contains("expired"));
         assertCorrectedCounts(job, false);
     }
 

@@ -155,26 +155,29 @@ public final class ResettingWatermark implements PartitionWatermark {
         candidate = new ResetCandidate(source, active.createEmptyState());
     }
 
+    /** Each state must classify the records as in a job that was live all along, also while a continuation's start makes them late. */
     @Override
     public void startBatch(BatchSummary batch, long minWatermark) {
-        addMirror(batch, activeSummary, active, minWatermark);
-        if (candidate != null) {
-            addMirror(batch, candidateSummary, candidate.getWatermark(), minWatermark);
-        }
+        addMirrors(batch, Math.max(minWatermark, watermark));
     }
 
     /** A candidate must find a backlog's records late as in a live job. Otherwise a reset would end the backlog's hold. */
     @Override
     public void startBackfilledBatch(BatchSummary batch) {
+        addMirrors(batch, Watermarks.MIN);
+    }
+
+    /** {@code batch} gets its records with {@code batchWatermark}. Before the first reset point, the rules of release 0.6.0 apply. */
+    private void addMirrors(BatchSummary batch, long batchWatermark) {
         if (candidate != null) {
-            batch.addMirror(activeSummary, active.getWatermark());
-            batch.addMirror(candidateSummary, candidate.getWatermark().getWatermark());
+            addMirror(batch, activeSummary, active, batchWatermark);
+            addMirror(batch, candidateSummary, candidate.getWatermark(), batchWatermark);
         }
     }
 
-    private void addMirror(BatchSummary batch, BatchSummary mirror, LiveWatermark state, long minWatermark) {
-        if (state.getWatermark() != watermark) {
-            batch.addMirror(mirror, Math.max(minWatermark, state.getWatermark()));
+    private static void addMirror(BatchSummary batch, BatchSummary mirror, LiveWatermark state, long batchWatermark) {
+        if (state.getWatermark() != batchWatermark) {
+            batch.addMirror(mirror, state.getWatermark());
         }
     }
 
