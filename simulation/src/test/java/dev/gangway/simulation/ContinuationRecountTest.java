@@ -12,6 +12,7 @@ import dev.gangway.protocol.admin.AdminJson;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
@@ -38,7 +39,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjLongConsumer;
-import dev.gangway.protocol.cluster.TopicInfo;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.header.Header;
@@ -290,8 +290,7 @@ class ContinuationRecountTest {
     /** Only the shard of partition 0 is down. Partition 2 gets current events, so its last batch does not bound the outage. The backlog outlasts the wait. */
     @ParameterizedTest(name = "backlogSeconds={0} stepMs={1}")
     @CsvSource({"0, 100", "1, 100", "40, 40"})
-    void backlogOfOneShardIsCountedIfTheBackfillIsSubmittedDuringIt(int backlogSeconds, int stepMs)
-            throws Exception {
+    void backlogOfOneShardIsCountedIfTheBackfillIsSubmittedDuringIt(int backlogSeconds, int stepMs) throws Exception {
         fixture = new CountingFixture(6);
         base = fixture.base;
         base.callAdmin((service, id) -> service.deleteTopic(new AdminRequest.DeleteTopic(id, RecoveryFixture.TOPIC)));
@@ -308,7 +307,8 @@ class ContinuationRecountTest {
         assertThat(replicas).hasSizeGreaterThan(1);
         AtomicInteger nextId = new AtomicInteger(1_000);
         ObjLongConsumer<Integer> sendBatch = (partition, timeMs) -> {
-            byte[] value = CountingFixture.encodeEvent(new CountingFixture.Event(nextId.getAndIncrement(), partition, 0, timeMs));
+            byte[] value = CountingFixture.encodeEvent(
+                    new CountingFixture.Event(nextId.getAndIncrement(), partition, 0, timeMs));
             fixture.appendValue(partition, value, value);
         };
         AtomicLong eventTimeMs = new AtomicLong(fixture.getTimeMs());
@@ -316,8 +316,8 @@ class ContinuationRecountTest {
         fixture.startSending(() -> sendBatch.accept(2, fixture.getTimeMs()));
         base.runForSeconds(60);
         replicas.forEach(SimulatedHost::resumeProcess);
-        Runnable sendBacklog = () -> fixture.startSending(() ->
-                sendBatch.accept(0, eventTimeMs.updateAndGet(timeMs -> Math.min(timeMs + stepMs, fixture.getTimeMs() - 5))));
+        Runnable sendBacklog = () -> fixture.startSending(() -> sendBatch.accept(
+                0, eventTimeMs.updateAndGet(timeMs -> Math.min(timeMs + stepMs, fixture.getTimeMs() - 5))));
         if (backlogSeconds > 0) {
             sendBacklog.run();
             base.runForSeconds(backlogSeconds);
@@ -332,7 +332,8 @@ class ContinuationRecountTest {
         fixture.stopSending("job");
         base.runForSeconds(25);
 
-        assertThat(fixture.readRows("reference-exceptions")).noneMatch(row -> row.contains("late") || row.contains("expired"));
+        assertThat(fixture.readRows("reference-exceptions"))
+                .noneMatch(row -> row.contains("late") || row.contains("expired"));
         assertCorrectedCounts(job, false);
     }
 

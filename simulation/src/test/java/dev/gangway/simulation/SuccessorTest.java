@@ -149,6 +149,27 @@ class SuccessorTest {
                         .toList());
     }
 
+    /** The first successor starts at the job's last watermark, which follows its last sample. */
+    @Test
+    void laterLossDoesNotMoveTheOverlapBackToAPredecessorsEnd() {
+        fixture.submitJob(SPEC);
+        fixture.callAdmin(
+                (service, id) -> service.alterTopic(new AdminRequest.AlterTopic(id, TOPIC, 2_000L, null, null)));
+        fixture.produceRecords(TOPIC, 20);
+        fixture.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, JOB)));
+        loseSecondSegment(TopicKind.OUTPUT);
+        fixture.acceptDataLoss();
+        fixture.waitUntil(status -> status.shards().stream().allMatch(shard -> shard.waitsFor() == Wait.NONE));
+        String name = fixture.getCurrentJob(JOB).name();
+        fixture.callAdmin((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, name)));
+        fixture.awaitJobProgress();
+        long intactWatermark = fixture.getJob(name).committedWatermark();
+        fixture.produceRecords(TOPIC, 12);
+
+        assertThat(intactWatermark).isGreaterThan(fixture.getJob(JOB).committedWatermark());
+        assertThat(loseInput().successions().get(0).overlapFromMs()).isGreaterThanOrEqualTo(intactWatermark);
+    }
+
     /** The workers and the log continue without the coordinators, so the fence reaches neither. */
     @ParameterizedTest(name = "isCutOff={0}")
     @ValueSource(booleans = {false, true})

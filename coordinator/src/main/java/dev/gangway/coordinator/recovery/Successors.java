@@ -104,10 +104,8 @@ public final class Successors {
         long startMs = lacksOldRows ? Math.min(maxStartMs, job.findFirstStartMs()) : maxStartMs;
         Succession succession = job.lineage().successor();
         if (succession != null) {
-            Job successor = metadata.findJob(succession.successor());
-            if (successor != null
-                    && succession.equals(successor.lineage().predecessor())
-                    && startMs < succession.overlapFromMs()) {
+            Job successor = findSuccessor(job);
+            if (successor != null && startMs < succession.overlapFromMs()) {
                 selectJob(successor, startMs, lossTimeMs, cause);
             }
         } else if (job.state() != JobState.CANCELED) {
@@ -135,9 +133,27 @@ public final class Successors {
         }
         return Math.min(
                 metadata.findCompleteWatermark(job),
-                lossTimeMs == Watermarks.MAX
-                        ? lossTimeMs
+                lossTimeMs == Watermarks.MAX || hasEndedBefore(job, lossTimeMs)
+                        ? Watermarks.MAX
                         : job.history().watermarks().findWatermarkBefore(lossTimeMs));
+    }
+
+    /** Whether a successor of {@code job} had rows before the log's clock was at {@code timeMs}. No sample has the last watermark of {@code job}. */
+    private boolean hasEndedBefore(Job job, long timeMs) {
+        Job successor = findSuccessor(job);
+        return successor != null
+                && (successor.history().watermarks().findWatermarkBefore(timeMs) != Watermarks.MIN
+                        || hasEndedBefore(successor, timeMs));
+    }
+
+    /** Null if {@code job} has no successor, or another job has taken its name. */
+    private @Nullable Job findSuccessor(Job job) {
+        Succession succession = job.lineage().successor();
+        Job successor = succession == null ? null : metadata.findJob(succession.successor());
+        return successor != null
+                        && Objects.equals(succession, successor.lineage().predecessor())
+                ? successor
+                : null;
     }
 
     public boolean containsJob(Job job) {
@@ -217,9 +233,8 @@ public final class Successors {
 
     /** The input topic of a replaced job may be deleted, so the last successor stands for it. */
     private int countUpstreamJobs(Job job) {
-        Succession succession = job.lineage().successor();
-        Job successor = succession == null ? null : metadata.findJob(succession.successor());
-        if (successor != null && Objects.equals(succession, successor.lineage().predecessor())) {
+        Job successor = findSuccessor(job);
+        if (successor != null) {
             return countUpstreamJobs(successor);
         }
         Job writer = metadata.findWriter(job.definition().inputTopicId());
