@@ -50,11 +50,12 @@ public final class ClientQueue {
 
     /** When the client last sent a request while another was unanswered. */
     private long pipelinedNs;
-    /** The age of the last batch before the saturation, which includes the offset of the client's clock. */
-    private long promptAgeMs;
 
-    /** The lowest age of a batch since the last one before the saturation. */
-    private long minAgeMs;
+    /** An application may set other timestamps in each topic. A topic without a prompt batch starts with the ages of the last one. */
+    private final Map<Integer, Ages> agesByTopicId = new HashMap<>(2);
+
+    private Ages lastAges = new Ages(0, 0);
+
     /** The longest waits of the batches since {@link #periodStartNs}, and in the period before. */
     private long longestWaitNs;
 
@@ -65,6 +66,12 @@ public final class ClientQueue {
     private long limitStartNs;
     private long limitEndNs;
     private long saturationDeadlineNs;
+
+    /**
+     * @param promptMs the age of the last batch before the saturation, which includes the offset of the client's clock
+     * @param minMs the lowest age of a batch since then
+     */
+    private record Ages(long promptMs, long minMs) {}
 
     ClientQueue(ClientQueueMonitor monitor) {
         this.monitor = monitor;
@@ -98,26 +105,31 @@ public final class ClientQueue {
         }
         long ageMs = TimeUnit.NANOSECONDS.toMillis(nowNs) - Math.max(0, timestampMs);
         if (!saturated) {
-            promptAgeMs = ageMs;
-            minAgeMs = ageMs;
+            storeAges(topicId, new Ages(ageMs, ageMs));
             return;
         }
-        if (ageMs < promptAgeMs - AGE_TOLERANCE_MS) {
+        Ages ages = agesByTopicId.getOrDefault(topicId, lastAges);
+        if (ageMs < ages.promptMs() - AGE_TOLERANCE_MS) {
             // The timestamps outrun the monotonic clock, so they bound no wait.
-            promptAgeMs = ageMs;
-            minAgeMs = ageMs;
+            storeAges(topicId, new Ages(ageMs, ageMs));
             remainingBatchCount = DRAINED_BATCH_COUNT;
             recordWait(nowNs - saturationStartNs, nowNs);
             extendSaturation(nowNs);
             return;
         }
-        minAgeMs = Math.min(minAgeMs, ageMs);
+        long minAgeMs = Math.min(ages.minMs(), ageMs);
+        storeAges(topicId, new Ages(ages.promptMs(), minAgeMs));
         recordWait(Math.min(nowNs - saturationStartNs, TimeUnit.MILLISECONDS.toNanos(ageMs - minAgeMs)), nowNs);
-        if (ageMs > promptAgeMs + AGE_TOLERANCE_MS) {
+        if (ageMs > ages.promptMs() + AGE_TOLERANCE_MS) {
             extendSaturation(nowNs);
         } else {
             remainingBatchCount--;
         }
+    }
+
+    private void storeAges(int topicId, Ages ages) {
+        agesByTopicId.put(topicId, ages);
+        lastAges = ages;
     }
 
     private void recordWait(long waitNs, long nowNs) {
