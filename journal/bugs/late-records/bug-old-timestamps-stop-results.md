@@ -7,6 +7,9 @@ one killed log node stopped results for 101 s. Release 0.6.0 took 6 to 7 s. Neve
 
 **Fix.** Every replica follows the shard's stored reports (`StoredHolds`). Such a fault now explains only the age of those holds, plus 2.5 s. The watermark has passed any older batch, so a hold from it saves no backlog.
 
+That left 28 to 31 s for the other topic. `ClientQueue` compared the ages of all of a connection's batches, so a saturated client's whole saturation counted as a wait, from which each stall then held. It now compares those of one topic.
+The reproduction's longest lags are then 3.1 s, and 4.5 s for the other topic.
+
 | option | outcome |
 |---|---|
 | learn each producer's offset while no fault explains its age, and subtract it | built and removed. It fixed the simulation, but learns nothing for as long after any fault as the offset is. It would also subtract a straggler's age from the same producer's real backlog |
@@ -19,4 +22,4 @@ one killed log node stopped results for 101 s. Release 0.6.0 took 6 to 7 s. Neve
 - Timestamps that are at most as old as those holds still count, so the watermark can trail by their age for up to 75 s. No node can tell them from a backlog.
 - A restarted replica knows the holds of its last segment only.
 
-**Test.** `StalledNeighbourShardTest.timestampsFromBeforeEveryHoldAreNoBacklog`: the lag 7 s after a stall fell from 10 s to under 2. That class passed 100 seeds.
+**Test.** `StalledNeighbourShardTest.timestampsFromBeforeEveryHoldAreNoBacklog`: the lag 7 s after a stall fell from 10 s to under 2. That class passed 100 seeds. `ClientQueueTest` has the other topic.
