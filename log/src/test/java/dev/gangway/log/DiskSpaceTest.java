@@ -133,7 +133,7 @@ class DiskSpaceTest {
     void topicThatIsRefusedForItsUnprocessedInputGetsBoundedRetries(boolean running) {
         cluster.getCoordinator()
                 .setPins(
-                        new RetentionPin("job", INPUT_TOPIC, new long[2], 0, Long.MAX_VALUE, null, running),
+                        new RetentionPin("job", INPUT_TOPIC, new long[2], 0, Long.MAX_VALUE, null, running, null),
                         FakeCoordinator.createChangelogPin(0));
         int initialCount = produceUntilRefused();
         int addedCount = 0;

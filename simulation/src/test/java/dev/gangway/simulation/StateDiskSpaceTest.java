@@ -17,11 +17,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job's state fills the log's disk, and the documented remedy frees it. */
 class StateDiskSpaceTest {
     private static final JobSpec.Window CARDS = CountingFixture.createWindow("card", "cards");
+    private static final long DISK_BYTES = 4 << 20;
 
     private final CountingFixture fixture = new CountingFixture();
     private final RecoveryFixture base = fixture.base;
@@ -59,6 +61,47 @@ class StateDiskSpaceTest {
                 () -> assertThat(newRowCount)
                         .as("new rows of the existing stage")
                         .isPositive());
+    }
+
+    enum ReadBackCause {
+        ADDED_STAGE,
+        /** Its switch is deferred until the watermark has advanced. */
+        ADDED_STAGE_AFTER_LOOKUP,
+        SECOND_JOB
+    }
+
+    /** The processed input takes half of the disk, and each read-back pins all of it. */
+    @ParameterizedTest
+    @EnumSource(ReadBackCause.class)
+    void pinOfAReadBackRefusesNoProducer(ReadBackCause cause) throws Exception {
+        disk.setTotalBytes(DISK_BYTES);
+        fixture.submitJob(createLiveJob(null, CARDS));
+        appendEvents(100);
+        fixture.startSending(() -> fixture.sendEvent(1, fixture.getTimeMs()));
+        base.runForSeconds(20);
+        assertThat(disk.getUsedBytes()).isBetween(DISK_BYTES * 2 / 5, DISK_BYTES * 2 / 3);
+        if (cause == ReadBackCause.ADDED_STAGE_AFTER_LOOKUP) {
+            fixture.requestLookup();
+        }
+
+        JobSpec.Window added = CountingFixture.createWindow("card", "added");
+        if (cause == ReadBackCause.SECOND_JOB) {
+            JobSpec job = CountingFixture.createJob("second", null, JobSpec.Mode.LIVE, JobSpec.Source.LATEST, added);
+            // Its ids would fill the disk.
+            fixture.submitJob(job.replaceStages(job.name(), null, job.windows()));
+        } else {
+            fixture.updateJob(createLiveJob(null, CARDS, added));
+        }
+
+        for (int second = 0; second < 10; second++) {
+            base.runForSeconds(1);
+            JobStatus job = base.getJob(JOB);
+            assertThat(job.timeliness().cause())
+                    .as("cause after %d s", second + 1)
+                    .doesNotContain("no disk space");
+        }
+        assertThat(base.getJob(JOB).committedWatermark()).isGreaterThan(fixture.getTimeMs() - 3_000);
+        assertThat(fixture.readValues("added")).isNotEmpty();
     }
 
     private void startJobOnASmallDisk() {
@@ -114,7 +157,7 @@ class StateDiskSpaceTest {
     private void fillDiskWithIds(Runnable sender) {
         shortenInputRetention();
         fixture.submitJob(createLiveJob(new JobSpec.Deduplicate("id", 1_200_000, null), CARDS));
-        disk.setTotalBytes(4 << 20);
+        disk.setTotalBytes(DISK_BYTES);
         appendEvents(300);
         fixture.startSending(sender);
         base.runForSeconds(5);

@@ -12,6 +12,7 @@ import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.wire.VersionRange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Computes what a job still needs of its input and its changelogs. */
@@ -40,15 +41,22 @@ public final class RetentionPins {
                         .filter(JobDefinition.Stage::bootstrapping)
                         .allMatch(stage -> job.definition().parentId() != 0
                                 || BootstrapProgress.findBootstrap(bootstraps, stage) != null)) {
-            job.findCommittedEpoch()
-                    .checkpoints()
-                    .forEach(checkpoint -> offsets[checkpoint.partition()] = checkpoint.offset());
+            copyCommittedOffsets(job, offsets);
         }
         boolean running =
                 metadata.getClusterVersion() >= VersionRange.VERSION_8 && metadata.findActiveCopy(job) != null;
+        long[] unprocessedOffsets =
+                metadata.getClusterVersion() >= VersionRange.VERSION_8 ? findUnprocessedOffsets(job, running) : offsets;
         List<RetentionPin> pins = new ArrayList<>();
         pins.add(new RetentionPin(
-                name, job.definition().inputTopicId(), offsets, Watermarks.MIN, Long.MAX_VALUE, null, running));
+                name,
+                job.definition().inputTopicId(),
+                offsets,
+                Watermarks.MIN,
+                Long.MAX_VALUE,
+                null,
+                running,
+                Arrays.equals(unprocessedOffsets, offsets) ? null : unprocessedOffsets));
         for (JobDefinition.Stage stage : job.listAllStages()) {
             long afterTimestampMs = findPinnedTimestampMs(job, job.spec(), stage, restoreWatermark);
             long obsoleteThroughMs = findObsoleteThroughMs(metadata, job, stage, restoreWatermark);
@@ -59,9 +67,33 @@ public final class RetentionPins {
                     afterTimestampMs,
                     restoreWatermark,
                     obsoleteThroughMs > afterTimestampMs ? obsoleteThroughMs : null,
-                    running));
+                    running,
+                    null));
         }
         return pins;
+    }
+
+    /**
+     * See {@link RetentionPin#unprocessedOffsets}. They must advance without the watermark's passing a start or a switch, since a
+     * refusal for their space holds the watermark.
+     */
+    private static long[] findUnprocessedOffsets(Job job, boolean running) {
+        long[] offsets = new long[job.definition().inputPartitionCount()];
+        boolean precedesStart =
+                job.findCommittedEpoch().watermark() < job.definition().startMs();
+        // A read-back writes no rows. A job without tasks keeps its claim, since new input accumulates behind it.
+        if (precedesStart && (running || job.definition().parentId() != 0)) {
+            Arrays.fill(offsets, Long.MAX_VALUE);
+        } else {
+            copyCommittedOffsets(job, offsets);
+        }
+        return offsets;
+    }
+
+    private static void copyCommittedOffsets(Job job, long[] offsets) {
+        job.findCommittedEpoch()
+                .checkpoints()
+                .forEach(checkpoint -> offsets[checkpoint.partition()] = checkpoint.offset());
     }
 
     /**

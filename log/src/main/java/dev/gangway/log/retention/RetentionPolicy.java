@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -49,13 +50,23 @@ public record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<Rete
 
     /** By ordinal, the first offset that a job needs, or {@link Long#MAX_VALUE}. */
     long[] findPinnedOffsets(PartitionTable partitions) {
+        return findLowestOffsets(partitions, RetentionPin::offsets);
+    }
+
+    /** As {@link #findPinnedOffsets}, without the input that is only kept for a read-back. */
+    long[] findUnprocessedOffsets(PartitionTable partitions) {
+        return findLowestOffsets(
+                partitions, pin -> Objects.requireNonNullElse(pin.unprocessedOffsets(), pin.offsets()));
+    }
+
+    private long[] findLowestOffsets(PartitionTable partitions, Function<RetentionPin, long[]> offsetsOfPin) {
         long[] offsets = new long[partitions.getOrdinalCount()];
         Arrays.fill(offsets, Long.MAX_VALUE);
-        forEachPinnedOrdinal(
-                partitions,
-                (pin, partition, ordinal) -> offsets[ordinal] = Math.min(
-                        offsets[ordinal],
-                        partition < pin.offsets().length ? Math.max(0, pin.offsets()[partition]) : 0));
+        forEachPinnedOrdinal(partitions, (pin, partition, ordinal) -> {
+            long[] pinOffsets = offsetsOfPin.apply(pin);
+            offsets[ordinal] =
+                    Math.min(offsets[ordinal], partition < pinOffsets.length ? Math.max(0, pinOffsets[partition]) : 0);
+        });
         return offsets;
     }
 

@@ -95,9 +95,8 @@ public final class ShardRetention {
         }
         erasure.eraseRecords(policy);
         if (policy.shard().kind() == TopicKind.INPUT) {
-            long[] pinnedOffsets = policy.findPinnedOffsets(store.getState().getPartitions());
-            unprocessedBytes =
-                    store.getLog().getEndPosition() - new RetentionSearch(store).findFirstPosition(pinnedOffsets);
+            long[] offsets = policy.findUnprocessedOffsets(store.getState().getPartitions());
+            unprocessedBytes = store.getLog().getEndPosition() - new RetentionSearch(store).findFirstPosition(offsets);
         } else if (policy.shard().kind() == TopicKind.CHANGELOG) {
             long processedThroughMs = policy.pins().stream()
                     .mapToLong(RetentionPin::processedThroughMs)

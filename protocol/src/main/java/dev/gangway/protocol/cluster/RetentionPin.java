@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param obsoleteThroughMs for a changelog, the larger {@code afterTimestampMs} that the job's progress will bring about because of
  *     an update; otherwise null. The batches up to it must not keep the job from that progress
  * @param running whether the job has tasks
+ * @param unprocessedOffsets for an input topic, the first offset of each partition for whose results the disk must keep space, or
+ *     {@link Long#MAX_VALUE}. Null if those are the {@code offsets}, which are lower while the job may read input back
  */
 public record RetentionPin(
         String jobName,
@@ -22,8 +24,9 @@ public record RetentionPin(
         long afterTimestampMs,
         long processedThroughMs,
         @Since(VersionRange.VERSION_8) @Nullable Long obsoleteThroughMs,
-        @Since(VersionRange.VERSION_8) boolean running) {
+        @Since(VersionRange.VERSION_8) boolean running,
+        @Since(VersionRange.VERSION_8) long @Nullable [] unprocessedOffsets) {
     public RetentionPin(String jobName, int topicId, long[] offsets, long afterTimestampMs) {
-        this(jobName, topicId, offsets, afterTimestampMs, Long.MAX_VALUE, null, false);
+        this(jobName, topicId, offsets, afterTimestampMs, Long.MAX_VALUE, null, false, null);
     }
 }
