@@ -14,6 +14,7 @@ The reproduction's longest lags are then 3.1 s, and 4.5 s for the other topic.
 |---|---|
 | learn each producer's offset while no fault explains its age, and subtract it | built and removed. It fixed the simulation, but learns nothing for as long after any fault as the offset is. It would also subtract a straggler's age from the same producer's real backlog |
 | take a refusal's stored age as a hold's start | failed: that age comes from the timestamps too. Consecutive refusals form a series instead |
+| merge all overlapping holds into one series | failed: a model tester had 84 s of stalls without a backlog explain timestamps of that age (`StoredHoldsTest`) |
 | scan the stored events at the fault | not built: only two segments have them in memory |
 
 **Costs and limits.**

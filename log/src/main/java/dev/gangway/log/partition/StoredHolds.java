@@ -3,6 +3,9 @@ package dev.gangway.log.partition;
 import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Bounds since when a shard's committed fault reports have held the watermark. Every replica knows that, so a new leader also has the
@@ -11,7 +14,7 @@ import dev.gangway.protocol.log.LogEvent;
 public final class StoredHolds {
     private static final long NONE = Long.MAX_VALUE;
 
-    /** Shorter holds are left out, so that the stalls of a slow disk do not form one series. */
+    /** Shorter stalls leave no backlog, and are frequent on a slow disk. */
     private static final long MIN_DURATION_MS = 250;
 
     /** For how long a hold and the backlog after it last beyond its fault, with the default timeouts. */
@@ -19,11 +22,12 @@ public final class StoredHolds {
 
     private static final long MAX_WAIT_MS = 15_000;
 
-    /** Of the last series of overlapping holds. */
-    private long seriesStartMs = NONE;
+    /** None of them covers another. */
+    private final List<Hold> holds = new ArrayList<>();
 
-    private long seriesExpiryMs = Long.MIN_VALUE;
     private long ongoingStartMs = NONE;
+
+    private record Hold(long startMs, long expiryMs) {}
 
     /** Requires the order of the log. */
     void recordEvent(LogEvent event) {
@@ -43,9 +47,27 @@ public final class StoredHolds {
         long durationMs = event.timeMs() - startMs;
         if (isRefusal || durationMs > MIN_DURATION_MS) {
             long waitMs = report.containsFault(Fault.RECONNECT) ? MAX_WAIT_MS : MIN_WAIT_MS + 2 * durationMs;
-            seriesStartMs = extendStartMs(startMs);
-            seriesExpiryMs = Math.max(seriesExpiryMs, event.timeMs() + Math.min(waitMs, MAX_WAIT_MS));
+            // As in a reader, a stall has its own start, which includes its backlog unless that exceeds MAX_DELAY_MS.
+            boolean isOnlyStall = report.delayMs() < FaultReport.MAX_DELAY_MS
+                    && Stream.concat(report.ongoing().stream(), report.occurred().stream())
+                            .allMatch(fault -> fault == Fault.DELAY);
+            addHold(new Hold(
+                    isOnlyStall ? startMs : extendStartMs(startMs), event.timeMs() + Math.min(waitMs, MAX_WAIT_MS)));
         }
+        // A later report may begin a little before this one.
+        long minExpiryMs = Math.min(event.timeMs(), ongoingStartMs) - MIN_WAIT_MS;
+        holds.removeIf(hold -> hold.expiryMs < minExpiryMs);
+    }
+
+    private void addHold(Hold hold) {
+        if (holds.stream().noneMatch(other -> coversHold(other, hold))) {
+            holds.removeIf(other -> coversHold(hold, other));
+            holds.add(hold);
+        }
+    }
+
+    private static boolean coversHold(Hold outer, Hold inner) {
+        return outer.startMs <= inner.startMs && outer.expiryMs >= inner.expiryMs;
     }
 
     /** The earliest start of the holds that may be in effect at {@code clockMs}, and at most that time. */
@@ -54,6 +76,9 @@ public final class StoredHolds {
     }
 
     private long extendStartMs(long startMs) {
-        return startMs <= seriesExpiryMs ? Math.min(startMs, seriesStartMs) : startMs;
+        return holds.stream()
+                .filter(hold -> startMs <= hold.expiryMs)
+                .mapToLong(Hold::startMs)
+                .reduce(startMs, Math::min);
     }
 }
