@@ -17,7 +17,6 @@ import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.RangeModel.SentEvent;
 import dev.gangway.simulation.client.History;
-import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.verifier.recount.LogRecord;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +27,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -38,7 +36,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A writer and the reader of its unique rows get random updates, suspensions and accepted losses. The input's retention is ample, or
@@ -50,19 +47,17 @@ class RandomRangesTest {
     /**
      * Seed 1010 rebuilds an incomplete writer before version 8. Seed 1184 replaces a reader at its continuation. Seed 9 starts a
      * successor before the removal of a stage. Seed 7 continues the writer. Seed 200001 starts a successor before a change of
-     * {@code where} that a change of {@code having} has followed.
+     * {@code where} that a change of {@code having} has followed. Before version 8, seeds 100690, 100735, 700115, 700905 and
+     * 701715 add or change a stage of a successor that has read from offset 0, and seed 700405 of such a rebuilt job.
      */
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("gangway.rangeFirstSeed", 1);
         return LongStream.concat(
-                LongStream.of(1010, 1184, 9, 7, 200_001),
+                LongStream.of(1010, 1184, 9, 7, 200_001, 100_690, 100_735, 700_115, 700_405, 700_905, 701_715),
                 LongStream.range(firstSeed, firstSeed + Long.getLong("gangway.rangeSeedCount", 5)));
     }
 
-    /**
-     * The successor's read-back reaches the beginning of the input, but the job cannot store that before cluster version 8. Its added
-     * stage finds no reset point, reads all input, and cannot show that the job's own reading agrees.
-     */
+    /** The successor's read-back reaches the beginning of the input. Its added stage finds no reset point, and reads all input too. */
     @Test
     void stageAddedToASuccessorBeforeTheFinalizationIsExactWithRetainedInput() throws Exception {
         RecoveryFixture base = RecoveryFixture.createBeforeFinalization(1, 1);
@@ -91,32 +86,18 @@ class RandomRangesTest {
         fixture.stopSending("job");
 
         assertThat(fixture.readRows("merchants")).isNotEmpty();
-        KnownIssue.expectFailure(
-                "unfinalized-coverage",
-                "rows may differ",
-                () -> assertThat(base.getCurrentJob("job").coverage()).isEmpty());
+        assertThat(base.getCurrentJob("job").coverage()).isEmpty();
     }
 
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("listSeeds")
     void resultsAreExactOrNamedByCoverage(long seed) {
-        runScenario(seed, RangeScenario::assertNoRowsMayDiffer);
-    }
-
-    /** These seeds have shown the needless line of the known issue unfinalized-coverage. The recount disregards that line. */
-    @ParameterizedTest(name = "seed={0}")
-    @ValueSource(longs = {100_690, 100_735})
-    void repeatedLossBeforeTheFinalizationKeepsExactRows(long seed) {
-        runScenario(seed, scenario -> {});
-    }
-
-    private static void runScenario(long seed, Consumer<RangeScenario> finalCheck) {
         RangeScenario scenario = new RangeScenario(seed);
         try {
             scenario.startJobs();
             scenario.runActions();
             scenario.assertResults();
-            finalCheck.accept(scenario);
+            scenario.assertNoRowsMayDiffer();
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError("seed=" + seed + " " + e.getMessage() + "\nafter " + scenario.actions, e);
         }

@@ -4,6 +4,8 @@ import static dev.gangway.protocol.job.JobSpec.Source.EARLIEST;
 import static dev.gangway.simulation.CountingFixture.createWindow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.coordinator.metadata.FormerRules;
+import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
@@ -309,17 +311,48 @@ class ReadBackTest {
         assertThat(saysThatRowsMayDiffer("job")).isTrue();
     }
 
-    /** The first rebuild begins at offset 0, where no reader checks its watermark. So it stores what one by release 0.6.0 does. */
+    /** The first rebuild begins at offset 0, where no member checks its watermark. The later read-back has no reset point. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, true"})
+    void readerOfAllInputAgreesWithARebuildFromTheFirstOffset(boolean losesState, boolean isFinalized) {
+        rebuildBeforeTheFinalization();
+        readAllInputAgain(losesState, isFinalized);
+
+        assertThat(fixture.base.getJob("job").coverage()).isEmpty();
+    }
+
+    /** Release 0.6.0 stored {@code CHECKED} for a rebuild, although it did not check the watermark. */
     @ParameterizedTest
     @CsvSource({"false, false", "true, false", "true, true"})
     void readerOfAllInputSaysThatItMayDifferFromAnUncheckedRebuild(boolean losesState, boolean isFinalized)
             throws Exception {
+        rebuildBeforeTheFinalization();
+        FormerRules.redefineJob(
+                fixture.base.cluster.getConsensus(),
+                "job",
+                definition -> definition.replaceReadBack(JobDefinition.ReadBack.CHECKED));
+        readAllInputAgain(losesState, isFinalized);
+
+        KnownIssue.Check check = () ->
+                assertThat(saysThatRowsMayDiffer("job")).as("rows may differ").isTrue();
+        if (losesState && !isFinalized) {
+            KnownIssue.expectFailure("second-rebuild", "rows may differ", check);
+        } else {
+            check.assertPromise();
+        }
+    }
+
+    private void rebuildBeforeTheFinalization() {
         fixture = new CountingFixture(RecoveryFixture.createBeforeFinalization(1, 1));
         fixture.submitJob(createJob("job", EARLIEST, CARDS));
         fixture.startTraffic();
         fixture.base.runForSeconds(5);
         fixture.loseChangelogs("cards");
-        fixture.base.runForSeconds(100);
+        fixture.base.runForSeconds(5);
+    }
+
+    private void readAllInputAgain(boolean losesState, boolean isFinalized) {
+        fixture.base.runForSeconds(95);
         assertThat(saysThatRowsMayDiffer("job")).isFalse();
         if (isFinalized) {
             fixture.base.finalizeUpgrade();
@@ -331,13 +364,5 @@ class ReadBackTest {
             fixture.updateJob(createJob("job", EARLIEST, CARDS, ADDED));
         }
         fixture.base.runForSeconds(15);
-
-        KnownIssue.Check check = () ->
-                assertThat(saysThatRowsMayDiffer("job")).as("rows may differ").isTrue();
-        if (losesState && !isFinalized) {
-            KnownIssue.expectFailure("second-rebuild", "rows may differ", check);
-        } else {
-            check.assertPromise();
-        }
     }
 }

@@ -139,8 +139,9 @@ final class EpochCommitter {
         }
         Change.CommitEpoch commit = collector.buildCommit(job, clock.getWallClockMs());
         // The first commit only fixes the offsets, which a backfill keeps when it reads its input again.
-        ambiguousStart |=
-                collector.hasAmbiguousStart() && job.findCommittedEpoch().epoch() > 0 && job.checksStart();
+        ambiguousStart |= job.findCommittedEpoch().epoch() > 0
+                && job.checksStart()
+                && (collector.hasAmbiguousStart() || InputRange.hasUnrecordedFullReadBack(store.getProposed(), job));
         // A commit would pass the evidence, so it waits until the definition records it.
         ambiguousRows = collector.hasAmbiguousStart()
                 && !job.checksStart()

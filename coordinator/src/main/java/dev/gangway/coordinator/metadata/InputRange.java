@@ -95,6 +95,18 @@ public record InputRange(Job job, long missingThroughMs, Cause cause) {
     }
 
     /**
+     * Whether the read-back of {@code job} has no reset points and begins at offset 0, where no member checks its watermark. The job
+     * must then store {@link JobDefinition.ReadBack#ALL}, or it would pass for one with an unchecked start of release 0.6.0.
+     * Valid after the job's first commit.
+     */
+    public static boolean hasUnrecordedFullReadBack(JobView metadata, Job job) {
+        return job.definition().parentId() == 0
+                && mayDifferFromAllInput(job)
+                && !hasUncheckedStart(metadata, job)
+                && job.findCommittedEpoch().checkpoints().stream().allMatch(checkpoint -> checkpoint.offset() == 0);
+    }
+
+    /**
      * Returns {@code restarted}, a new start of {@code job}, with {@link JobDefinition#formerRowsMayDiffer} if neither that start nor the
      * previous rebuild has reset points. The job will then read all input, and the new start overwrites the only record of that rebuild.
      */
