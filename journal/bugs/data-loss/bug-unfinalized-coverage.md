@@ -1,6 +1,6 @@
 # unfinalized-coverage: a successor or a rebuilt job said that its rows may differ, with all input retained
 
-**Found by** `RandomRangesTest`: seeds 100690 and 100735 of the 831 from 100000 on, and later 700115, 700405, 700905 and 701715. All run before the finalization.
+**Found by** `RandomRangesTest`: seeds 100690 and 100735 of the 831 from 100000 on, and later 700115, 700405, 700905, 701715 and 701860. All run before the finalization.
 The line was needless: in each seed, the rows, corrections and lookups equal the recount, which the test compares first.
 
 **Cause.** Before cluster version 8 the watermark has no reset points, so a read-back fails its check, and the job stores `ReadBack.ALL`. But no member checks a read-back that begins at offset 0 in every partition.
@@ -18,5 +18,5 @@ A job whose `start_from` precedes the reset points [keeps its line](../../decisi
 
 The first guesses were that repeated losses were needed, and that a fix needed a new stored bit.
 
-**Tests.** `RandomRangesTest.stageAddedToASuccessorBeforeTheFinalizationIsExactWithRetainedInput`, the six seeds, and `ReadBackTest.readerOfAllInputAgreesWithARebuildFromTheFirstOffset`.
+**Tests.** `RandomRangesTest.stageAddedToASuccessorBeforeTheFinalizationIsExactWithRetainedInput`, the seven seeds, and `ReadBackTest.readerOfAllInputAgreesWithARebuildFromTheFirstOffset`.
 `ReadBackTest.readerOfAllInputSaysThatItMayDifferFromAnUncheckedRebuild` had used this bug to get the metadata of 0.6.0, and now stores that itself.

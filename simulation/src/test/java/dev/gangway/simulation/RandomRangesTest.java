@@ -47,13 +47,13 @@ class RandomRangesTest {
     /**
      * Seed 1010 rebuilds an incomplete writer before version 8. Seed 1184 replaces a reader at its continuation. Seed 9 starts a
      * successor before the removal of a stage. Seed 7 continues the writer. Seed 200001 starts a successor before a change of
-     * {@code where} that a change of {@code having} has followed. Before version 8, seeds 100690, 100735, 700115, 700905 and
-     * 701715 add or change a stage of a successor that has read from offset 0, and seed 700405 of such a rebuilt job.
+     * {@code where} that a change of {@code having} has followed. Before version 8, seeds 100690, 100735, 700115, 700905, 701715 and
+     * 701860 add or change a stage of a successor that has read from offset 0, and seed 700405 of such a rebuilt job.
      */
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("gangway.rangeFirstSeed", 1);
         return LongStream.concat(
-                LongStream.of(1010, 1184, 9, 7, 200_001, 100_690, 100_735, 700_115, 700_405, 700_905, 701_715),
+                LongStream.of(1010, 1184, 9, 7, 200_001, 100_690, 100_735, 700_115, 700_405, 700_905, 701_715, 701_860),
                 LongStream.range(firstSeed, firstSeed + Long.getLong("gangway.rangeSeedCount", 5)));
     }
 
