@@ -104,6 +104,33 @@ class StateDiskSpaceTest {
         assertThat(fixture.readValues("added")).isNotEmpty();
     }
 
+    /** The input's retention needs 0.6 MB, and 2.8 MB arrive until the start. The second job's read-back begins before its submission. */
+    @ParameterizedTest(name = "diskBytes={0}")
+    @ValueSource(longs = {DISK_BYTES * 2, DISK_BYTES / 2})
+    void jobWithAFutureStartStopsNoOtherJob(long diskBytes) throws Exception {
+        disk.setTotalBytes(diskBytes);
+        shortenInputRetention();
+        fixture.submitJob(createLiveJob(null, CARDS));
+        fixture.startSending(() -> appendBatch(10));
+        long startMs = fixture.getTimeMs() + 25_000;
+        JobSpec second = CountingFixture.createJob(
+                "second", null, JobSpec.Mode.LIVE, startMs, CountingFixture.createWindow("card", 60, "added"));
+        fixture.submitJob(second.replaceStages(second.name(), null, second.windows()));
+        base.runForSeconds(60);
+
+        JobStatus job = base.getJob(JOB);
+        KnownIssue.expectFailureIf(
+                diskBytes < DISK_BYTES,
+                "future-start-fills-disk",
+                "no disk space for producers",
+                () -> assertThat(job.committedWatermark())
+                        .as("committedWatermark, with %s", job.timeliness())
+                        .isGreaterThan(startMs));
+
+        base.callAdmin((service, requestId) -> service.cancelJob(new AdminRequest.ChangeJob(requestId, second.name())));
+        assertRecovery();
+    }
+
     private void startJobOnASmallDisk() {
         fixture.submitJob(createLiveJob(null, CARDS));
         appendEvents(100);
