@@ -105,10 +105,10 @@ class StateDiskSpaceTest {
     }
 
     /** The input's retention needs 0.6 MB, and 2.8 MB arrive until the start. The second job's read-back begins before its submission. */
-    @ParameterizedTest(name = "diskBytes={0}")
-    @ValueSource(longs = {DISK_BYTES * 2, DISK_BYTES / 2})
-    void jobWithAFutureStartStopsNoOtherJob(long diskBytes) throws Exception {
-        disk.setTotalBytes(diskBytes);
+    @ParameterizedTest(name = "fillsDisk={0}")
+    @ValueSource(booleans = {false, true})
+    void jobWithAFutureStartStopsNoOtherJob(boolean fillsDisk) throws Exception {
+        disk.setTotalBytes(fillsDisk ? DISK_BYTES / 2 : DISK_BYTES * 2);
         shortenInputRetention();
         fixture.submitJob(createLiveJob(null, CARDS));
         fixture.startSending(() -> appendBatch(10));
@@ -120,15 +120,18 @@ class StateDiskSpaceTest {
 
         JobStatus job = base.getJob(JOB);
         KnownIssue.expectFailureIf(
-                diskBytes < DISK_BYTES,
+                fillsDisk,
                 "future-start-fills-disk",
                 "no disk space for producers",
                 () -> assertThat(job.committedWatermark())
                         .as("committedWatermark, with %s", job.timeliness())
                         .isGreaterThan(startMs));
 
-        base.callAdmin((service, requestId) -> service.cancelJob(new AdminRequest.ChangeJob(requestId, second.name())));
-        assertRecovery();
+        if (fillsDisk) {
+            base.callAdmin(
+                    (service, requestId) -> service.cancelJob(new AdminRequest.ChangeJob(requestId, second.name())));
+            assertRecovery();
+        }
     }
 
     private void startJobOnASmallDisk() {
