@@ -18,8 +18,11 @@ watermark reaches the start, because the job may have to read it again. Retentio
 | let the watermark pass the start during the refusal | not built. The refused records would be late for every job of the topic |
 | fail the job that has not started, and release its pin | not built, and the most promising: it has written no row. A failed job keeps its pins today, so this needs a new state and a rule for its resumption |
 
-**Remedy.** Cancel the job that has not started. Its topic and the other jobs then continue.
+**Remedy.** Cancel the job that has not started. Retention then frees the space. In a simulation with 110 KB/s, the other job recovered on a disk of 4 MiB.
 
-**Test.** An expected failure in `StateDiskSpaceTest.jobWithAFutureStartStopsNoOtherJob`, which also checks the remedy. It passes with a larger disk.
+**Wrong guess.** That the cancellation always suffices. On a disk of 2 MiB, the topic accepted 1,460 records while its watermark was still held, and was then refused again with 31% of the disk in use.
+That is the state of [full-disk-backlog](bug-full-disk-backlog.md), whose documented remedy is to stop the producers for `retry_timeout`.
+
+**Test.** An expected failure in `StateDiskSpaceTest.jobWithAFutureStartStopsNoOtherJob`, which passes with a larger disk. It also checks that the cancellation frees the space, and expects that second refusal.
 
 **Open as future-start-fills-disk.** A job with a future `start_from` suspends its input's retention during its read-back. If that fills the disk, all jobs of the topic stop until it is canceled.

@@ -130,7 +130,11 @@ class StateDiskSpaceTest {
         if (fillsDisk) {
             base.callAdmin(
                     (service, requestId) -> service.cancelJob(new AdminRequest.ChangeJob(requestId, second.name())));
-            assertRecovery();
+            long endOffset = base.findEndOffset(TOPIC, 0);
+            // The input that arrives during the remaining hold exceeds its share of this disk.
+            KnownIssue.expectFailure("full-disk-backlog", "no disk space for producers", this::assertRecovery);
+            assertThat(base.findEndOffset(TOPIC, 0)).isGreaterThan(endOffset + 1_000);
+            assertThat(disk.getUsedBytes()).isLessThan(DISK_BYTES / 4);
         }
     }
 
