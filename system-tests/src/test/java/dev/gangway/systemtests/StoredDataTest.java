@@ -49,7 +49,7 @@ class StoredDataTest {
 
     /** The job has been suspended since the fixture was created, with a window end in every millisecond since then. */
     @ParameterizedTest
-    @ValueSource(ints = {4, 5, 6})
+    @ValueSource(ints = {4, 5, 6, 7})
     void suspendedJobOfTheFixtureResumesWithItsState(int formatVersion) throws Exception {
         TestJob job = openFixture(formatVersion, "SUSPENDED");
 
