@@ -22,6 +22,7 @@ A job now lacks its suspension only if no former `max_lateness` ends after its r
 | retention has deleted the input | the changelogs of 0.6.0 lack the windows that the corrections need |
 | the job has passed the end | its exceptions say `not corrected`, and the position of that round of corrections is written |
 | a lagging bridge, with rows that end before the submission | the checkpoint lacks the bridge's progress; see [continuation-bounds](bug-continuation-bounds.md) |
+| a deferred update is pending, and the watermark is behind the clock | lookups may have answered up to its switch; see [deferred-update-blocks-repair](bug-deferred-update-blocks-repair.md) |
 
 **Tests.** `ContinuationRecountTest.continuationOfAnEarlierReleaseCountsPromptEvents` upgrades 16, 10 and 3 s before the end. `continuedReaderKeepsTheSuspensionOfItsWriterBeforeTheFinalization` has the second bug.
 `continuationOfAnEarlierReleaseWithDeletedInputCountsPromptEvents` is the expected failure.

@@ -12,6 +12,7 @@ import dev.gangway.protocol.admin.AdminJson;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.cluster.LookupRoute;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.Corrections;
 import dev.gangway.protocol.job.JobSpec;
@@ -554,6 +555,38 @@ class ContinuationRecountTest {
 
         assertThat(fixture.readRows("job-exceptions")).noneMatch(row -> row.contains("not corrected"));
         assertExactResults(job);
+    }
+
+    /** The rows end 25 to 30 s after the continuation, and the switch of the changed stage is deferred to 5 s after that. */
+    @ParameterizedTest(name = "delaySeconds={0} isFinalized={1}")
+    @CsvSource({"1, true", "8, false"})
+    void continuationOfAnEarlierReleaseWithADeferredUpdateCountsPromptEvents(long delaySeconds, boolean isFinalized)
+            throws Exception {
+        if (!isFinalized) {
+            startBeforeFinalization();
+        }
+        JobSpec.Window coarse = createCoarseWindow(30, 5, JobSpec.Emit.EVERY_WINDOW);
+        JobSpec job = createJob("job", coarse, CARDS);
+        JobSpec updated = createJob("job", coarse, CountingFixture.createWindow("card", 8, "cards"));
+        sendEvents(new Random(1), 1);
+        finishBackfill(job);
+        fixture.updateJob(job);
+        fixture.requestLookup();
+        sendEvents(new Random(2), delaySeconds);
+        FormerRules.addDeferredSwitch(
+                base.cluster.getConsensus(),
+                definition -> definition.replaceSpec(definition.spec().replaceCorrections(job.corrections())),
+                updated,
+                requireNonNull(base.getJob("job").history().liveFromMs()) + LookupRoute.MAX_LEAD_MS,
+                fixture.getTimeMs());
+        sendEvents(new Random(3), 40 - delaySeconds);
+        base.runForSeconds(35);
+        fixture.stopSending("job");
+
+        assertThat(fixture.readRows("job-exceptions")).noneMatch(row -> row.contains("not corrected"));
+        assertThat(runVerifier(updated).describeMismatches()).isEmpty();
+        JobSpec unchangedStage = createJob("job", coarse);
+        assertThat(readCorrectedCounts(unchangedStage)).isEqualTo(recountEvents(unchangedStage));
     }
 
     /** A rebuild would lose the backfill's events, so the job keeps its state and its limits. */

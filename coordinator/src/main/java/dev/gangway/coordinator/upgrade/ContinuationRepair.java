@@ -33,35 +33,53 @@ public final class ContinuationRepair {
 
     /** {@code timeMs} is the log's time. Returns null if {@code job} needs no repair, or cannot have one now. */
     static @Nullable Consumer<Transaction> planRepair(Metadata metadata, ShardHealth health, Job job, long timeMs) {
-        if (job.fence().endWatermark() == null
-                || job.fence().pendingSwitch() != null
-                || job.spec().source().mode() == JobSpec.Mode.BACKFILL) {
+        Long endWatermark = job.fence().endWatermark();
+        if (endWatermark == null || job.spec().source().mode() == JobSpec.Mode.BACKFILL) {
             return null;
+        }
+        Fence.Switch pending = job.fence().pendingSwitch();
+        if (pending != null) {
+            return planEarlierSwitch(metadata, health, job, pending, timeMs);
         }
         Consumer<Transaction> repair = planMissingRows(metadata, health, job, timeMs);
         // Only the fence of a switch shows whether the job has passed a jump, and keeps it from doing so.
-        return repair != null || planMissingSuspensions(metadata, health, job) == null
+        return repair != null || planMissingSuspensions(metadata, health, job, endWatermark) == null
                 ? repair
                 : transaction -> JobSwitches.beginSwitch(
                         transaction, job, null, "suspending the limits of a continuation", timeMs);
     }
 
+    /**
+     * Release 0.6.0 defers a switch beyond the end of the rows, which is too late for the repair. A new fence lets it end first.
+     * While the committed watermark is ahead of the clock, this release does not defer it again.
+     */
+    private static @Nullable Consumer<Transaction> planEarlierSwitch(
+            Metadata metadata, ShardHealth health, Job job, Fence.Switch pending, long timeMs) {
+        long watermark = job.findCommittedEpoch().watermark();
+        return job.fence().defersSwitch()
+                        && pending.stopState() == null
+                        && watermark > pending.definition().spec().findMaxWatermark(timeMs)
+                        && planMissingSuspensions(metadata, health, job, watermark) != null
+                ? transaction -> JobSwitches.beginSwitch(transaction, job, null, "updating", timeMs)
+                : null;
+    }
+
     /** Returns the repair that replaces the end of the pending switch of {@code job}, or null. */
     public static @Nullable Consumer<Transaction> planRepairAtSwitch(Metadata metadata, ShardHealth health, Job job) {
         Fence.Switch pending = job.fence().pendingSwitch();
+        Long endWatermark = job.fence().endWatermark();
         return pending != null
+                        && endWatermark != null
                         && pending.stopState() == null
                         && pending.definition().equals(job.definition())
-                ? planMissingSuspensions(metadata, health, job)
+                ? planMissingSuspensions(metadata, health, job, endWatermark)
                 : null;
     }
 
     /** No record has taken effect at the end of a jump that no partition has passed, so a new reading of the input changes no row. */
     private static @Nullable Consumer<Transaction> planMissingSuspensions(
-            Metadata metadata, ShardHealth health, Job job) {
-        Long endWatermark = job.fence().endWatermark();
-        if (endWatermark == null
-                || job.spec().source().mode() == JobSpec.Mode.BACKFILL
+            Metadata metadata, ShardHealth health, Job job, long endWatermark) {
+        if (job.spec().source().mode() == JobSpec.Mode.BACKFILL
                 || job.spec().source().decoding().updates().awaitsLiveStart()) {
             return null;
         }

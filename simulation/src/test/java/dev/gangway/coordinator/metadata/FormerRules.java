@@ -56,13 +56,34 @@ public final class FormerRules {
             Transaction transaction = new Transaction(metadata);
             transaction.addChange(new Change.UpdateFence(
                     job.id(), Long.MAX_VALUE, new Fence.Switch(job.definition(), null, 0, Watermarks.MIN)));
-            Job switching = transaction.getMetadata().getJob(job.id());
-            JobSpec spec = JobUpdates.mergeUpdate(job.definition(), new AdminRequest.UpdateJob("update", file));
-            transaction.addChange(
-                    new Change.DefineJob(job.id(), JobDefinitions.redefineJob(transaction, switching, spec), 0));
+            applyUpdate(transaction, job.id(), file);
 
             return MetadataCodec.encodeValue(new Command(1, metadata.getLastCommandId(), transaction.getChanges()));
         });
+    }
+
+    /** Commits {@code change}, and an update to {@code file} whose switch is deferred to {@code watermark} regardless of the clock, as in release 0.6.0. */
+    public static void addDeferredSwitch(
+            ConsensusGroup consensus, UnaryOperator<JobDefinition> change, JobSpec file, long watermark, long timeMs) {
+        consensus.injectCommand(commands -> {
+            Metadata metadata = replayCommands(commands);
+            Job job = Objects.requireNonNull(metadata.findJob(file.name()));
+            Transaction transaction = new Transaction(metadata);
+            Fence.Switch pending = new Fence.Switch(change.apply(job.definition()), null, timeMs, Watermarks.MIN);
+            transaction.addChange(new Change.DefineJob(job.id(), pending.definition(), 0));
+            transaction.addChange(new Change.UpdateFence(job.id(), watermark, pending));
+            applyUpdate(transaction, job.id(), file);
+            JobSwitches.deferSwitch(
+                    transaction, transaction.getMetadata().getJob(job.id()), pending, watermark, timeMs);
+
+            return MetadataCodec.encodeValue(new Command(1, metadata.getLastCommandId(), transaction.getChanges()));
+        });
+    }
+
+    private static void applyUpdate(Transaction transaction, long jobId, JobSpec file) {
+        Job job = transaction.getMetadata().getJob(jobId);
+        JobSpec spec = JobUpdates.mergeUpdate(job.definition(), new AdminRequest.UpdateJob("update", file));
+        transaction.addChange(new Change.DefineJob(jobId, JobDefinitions.redefineJob(transaction, job, spec), 0));
     }
 
     /** Commits what remains of a loss of input after which release 0.5.0 has continued the job. */
