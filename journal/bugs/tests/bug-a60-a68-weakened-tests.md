@@ -1,6 +1,6 @@
 # A60, A63, A65 and A68: tests that avoided a case, or were skipped
 
-**Found by** a review of the commits that changed tests. Restoring the cases showed no bug of the engine.
+**Found by** a review of the commits that changed tests. Restoring the cases of A63, A65 and A68 showed no bug of the engine. A60 shows one, and stays open.
 
 | id | cause | fix | result |
 |---|---|---|---|
@@ -13,6 +13,11 @@
 **A60** (`promise-check --seed 2 rolling-upgrade`) failed three times on four CPUs, twice with `--busy-host`; the tool asks for six. Each time the job had not caught up 60 s after the first kill of the whole cluster.
 The eleven JVMs used about 360 of 400%, nearly half of it in JIT compilers, and the lag was falling by 1.4 s each second. Release 0.6.0 was as saturated, and caught up about 15 s sooner in its one run, just within the limit.
 In the first two runs `FastLeaderPlanner` also moved the input shard among the starved log nodes every 6 to 18 s.
+
+On ten CPUs, at `c52ceb45`, it passed that kill, the rolling restart and the finalization, and failed 60 s after a pause of two log nodes that followed its third update. So **it has still never reached its recount**; its 236,823 checks of lookups had no violation.
+The changed stage was reading all retained input, about 590,000 events. That was slow, not hung: it advanced at 3.5 times real time, and would have reached the job after about 130 s. The job itself ran at 0.55 times real time meanwhile, and was 35 s behind at the end.
+The cause is the limit on uncommitted input with 10 MiB data loops, which two fixes since 0.6.0 have lowered; more CPUs would not help. [where-read-back](../job-updates/bug-where-read-back.md#with-small-data-loops-the-whole-job-falls-behind) has the figures.
+Whether that limit also slowed the three runs on four CPUs was not examined.
 
 ## Mutations
 
