@@ -6,7 +6,7 @@
 
 **Cause.** The stage is computed again from its [read-back](../../../docs/semantics.md#first-rows), by a bootstrap that shares the job's data loops.
 
-**Test.** None, since the simulation does not model the time that computation takes.
+**Test.** None for that stall, since the simulation does not model the time that computation takes.
 
 ## With small data loops, the whole job falls behind
 
@@ -41,6 +41,9 @@ Two fixes of memory failures lowered the cap since 0.6.0, so **this is a regress
 
 The job needs 51 to keep up. Each row is one run on six CPUs of a saturated host, and gives the second half of the last attempt that read the backlog. Cold JVMs were slower at first, and the job's figures probably include a lack of CPU.
 By the same formula, the cap grows with the loop's memory up to 32 MiB of lead, or about 90,000 such records/s for each source. That was not measured.
+
+**Test.** `ReadBackRateTest` is an expected failure with a limit of 2 MiB: 10 s after an update, 1,136 events at 350 events/s lack their unique row. With 16 MiB, or with both commits' accounting undone, 184 do.
+Release 0.6.0 itself was not run.
 
 **Wrong guesses.** The pause of the log nodes cost only its 4 s. `job status` named holds for producers and `second_shuffle`, which suggested reads of spilled ids. It does not name the lead limit.
 
