@@ -89,6 +89,9 @@ class StateDiskSpaceTest {
             JobSpec job = CountingFixture.createJob("second", null, JobSpec.Mode.LIVE, JobSpec.Source.LATEST, added);
             // Its ids would fill the disk.
             fixture.submitJob(job.replaceStages(job.name(), null, job.windows()));
+        } else if (cause == ReadBackCause.ADDED_STAGE_AFTER_LOOKUP) {
+            // Only a stage that ends defers the switch.
+            fixture.updateJob(createLiveJob(null, added));
         } else {
             fixture.updateJob(createLiveJob(null, CARDS, added));
         }
