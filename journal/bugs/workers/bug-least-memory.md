@@ -14,4 +14,16 @@ With the former estimate, a 1-hour count with 256 key groups failed in 192 KiB, 
 
 **Open.** Appends, shuffle frames and corrections have a budget for each job, not [for each loop](../../decisions/loop-budget.md). No test shows a failure from that.
 
-**Tests.** `DeduplicationMemoryLimitTest.jobRunsInTwiceItsLeastMemory` and `WindowMemoryLimitTest.smallWindowRunsInTwiceItsLeastMemory`.
+**Also open: jobs that share a loop of 256 KiB can fail,** although the cluster simulation requires that none does (`ClusterShape.SUFFICIENT_MEMORY_BYTES`).
+The jobs of a loop divide the input budget, but `MemberBudget.MIN_FETCH_BYTES` is a lower bound for each. A bootstrap counts as a job there, and the least memory omits its input buffers.
+
+| seed | on the loop | state | `PendingRecords` | what failed | sampled peak in 512 KiB |
+|---|---|---|---|---|---|
+| 9100037 | a job and its bootstrap, which drain a backlog of 40 s | 71 KB | 130 and 62 KB | the bootstrap | 295 KB |
+| 9101106 | two jobs and a bootstrap, with 25 key groups | 167 KB | 76, 20 and 2 KB | the bootstrap | 302 KB |
+| 9101547 | two jobs that drain a backlog | 135 KB | 81 and 55 KB | the second job | 376 KB |
+
+With the limit overridden to 512 KiB, which also changes the run, each seed passed with exact rows. Seed 9100037 still failed in 300,000 bytes, and passed in 345,000. Seed 9101547 peaked at 373 KB in 1 MiB, and at 739 KB in 4 MiB.
+So no failure is known in twice the least memory, which the manual asks for: 256 KiB are less than twice the input buffers of one job. The simulation's check is stricter than that promise, and was left unchanged.
+
+**Tests.** `DeduplicationMemoryLimitTest.jobRunsInTwiceItsLeastMemory` and `WindowMemoryLimitTest.smallWindowRunsInTwiceItsLeastMemory`. `ClusterSimulationTest.bootstrapFitsOnASharedDataLoop` is an expected failure, with the first two seeds.

@@ -3,6 +3,7 @@ package dev.gangway.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.testsupport.KnownIssue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -48,6 +49,14 @@ class ClusterSimulationTest {
     @Test
     void makesNoRecordLateWhileAnIsolatedLogNodeIsReplaced() {
         assertThat(runSeed(4_002_827).faultCount()).isPositive();
+    }
+
+    /** A bootstrap shares one data loop of 256 KiB with its job, and in the second seed also with another job. */
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(longs = {9_100_037, 9_101_106})
+    void bootstrapFitsOnASharedDataLoop(long seed) throws Exception {
+        KnownIssue.expectFailure(
+                "least-memory", "loopMemoryBytes=262144: the added stages have failed", () -> runSeed(seed));
     }
 
     private static ClusterSimulation.Summary runSeed(long seed) {
