@@ -136,10 +136,31 @@ Run 1 had no exclusion, 12 moves of input leaders and nine moves off starved hos
 Run 2's active coordinator's log was too large to fetch, so its tail is not explained. Unlike run 1 it has the [hold for a series of stalls](../bugs/late-records/bug-stalled-neighbour-shard.md), but its floor was only 26 ms higher.
 Run 3 suggests that the moves lower the typical second. One unchecked run on drifting hosts does not show it.
 
+## The release's code
+
+The questions: do the last changes of the watermark's holds make records late at full size, and what are the figures of the code that is released?
+
+Three runs of `5e1d77ef` on the same 150 worker hosts each had all 660M acknowledged records, exact sampled recounts and no late record. [Performance](../../docs/performance.md#several-hosts) has their latencies.
+We stopped the latency consumers of the first and third run 4 and 23 s before the load's end, by mistake. The recount's own consumers read on, and had a card P99 of at most 412 in each of those seconds.
+Each run restarted the job 7 to 9 times from second 30 on, without an injected fault. The third run's worst seconds, 237 to 239, have P99s of 522 to 1,317, and coincide with a move of an input leader off a starved host, not with a restart; we did not trace them.
+
+Two further runs had faults, once each. The log had all acknowledged records (1,320M and 880M), the sampled rows were exact, and no record was late. The figures are the card rows' worst P99 of a second, in s.
+
+| fault | `510f43a3`, 15 worker hosts | `5e1d77ef`, 150 worker hosts |
+|---|---|---|
+| a log host is silent for 50 s | under 0.7 | 1.9 |
+| 15 s later, another zone's log disk gets 10 MiB/s for 12 s | 11.9 | 12.2 |
+| three workers are silent for 20 s | not run | 1.4 |
+| a zone is cut off for 45 s | 7.3, with a restore of 5.3 s; 3.9 when 30 s after a slow disk | 7.0 |
+| all nodes are killed, and started 14 s later: first row; caught up, from the kill | 31; 60 | 26; **111** |
+
+The 111 s ended 6 s after the load did, so continued load would have taken longer. The job restarted twice during that drain: once for a worker "far slower than its peers", and once because one worker received no frames from another.
+Rows stopped for 9 and 12 s around those restarts, and status named holds for refused batches and reconnecting producers for over a minute after the kill. We did not trace either.
+
 ## What stands in the way
 
 1. **Hosts that lose their cores.** A P99 allows one bad second in 100. A host turned bad every 30 to 40 s even on the calmest hosts, evidence takes 1 to 6 s, and a move of tasks 3 to 11 s more. Only a second copy of the job avoids that wait, and the job file has one.
-2. **The producers' hosts.** The input floor alone had a P99 of 117 to 505 ms. It was over 250 in five of the nine runs that measured it.
+2. **The producers' hosts.** The input floor alone had a P99 of 117 to 505 ms. It was over 250 in five of the nine runs before the release's, which had 94 or 95.
 3. **For the drain, the log hosts' network:** leaders sent up to 330 MB/s, where a test of that network gave 166 to 434.
 4. **On one host, the disk,** which [sustains](disk-tail.md) no more than the log writes.
 

@@ -10,4 +10,4 @@
 
 **Tests.** `ProducerFailoverTest.silenceOfAllHostsEndsAfterTheRequestTimeoutOfJava`, whose librdkafka case is the expected failure; `silenceOfAReplacedHostOutlastsTheRequestTimeout`; `RandomSilencesTest`.
 
-**Open as S1, S3.** At 2M events/s, results took 62 s to catch up after all nodes were killed and restarted 14 s later. A backlog drains at about 10M events/s instead of 15M, where the log hosts' network is full. [Performance](../../../docs/performance.md#faults) has the runs.
+**Open as S1, S3.** At 2M events/s, results took 60 and 62 s to catch up after all nodes were killed and restarted 14 s later, and [111 s on 150 hosts](../../measurements/full-size-0.7.0.md#the-releases-code), where the job restarted twice during the drain. A backlog drains at about 10M events/s instead of 15M, where the log hosts' network is full. [Performance](../../../docs/performance.md#faults) has the runs.
