@@ -187,6 +187,7 @@ The [manual](../README.md) describes the present.
 - [promise-check-0.3.0](measurements/promise-check-0.3.0.md): The promise check after the redesign.
 - [promise-check-0.4.0](measurements/promise-check-0.4.0.md): The promise check of release 0.4.0.
 - [promise-check-0.6.0](measurements/promise-check-0.6.0.md): The promise check of release 0.6.0.
+- [promise-check-0.7.0](measurements/promise-check-0.7.0.md): The checks of release 0.7.0, with every failure.
 - [protocol-review](measurements/protocol-review.md): Review of what the code assumes about Kafka, Avro and the schema registry.
 - [release-0.2.0-hosts](measurements/release-0.2.0-hosts.md): Measurements up to release 0.2.0: several hosts.
 - [release-0.2.0-one-host](measurements/release-0.2.0-one-host.md): Measurements up to release 0.2.0: one host and peers.
